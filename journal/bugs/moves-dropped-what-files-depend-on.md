@@ -10,6 +10,7 @@
 | `move-fills-a-hole-punched-in-zeros` | A hole arrived allocated. | A cached hole hashes as zeros do. | The kernel is asked about zeros once a file's room has changed. | `TestZerosThatBecomeAHoleAreFreed` |
 | `move-drops-a-files-sync-flag` | Writes were no longer synchronous. | The flag was not read. | It refuses the move. | `TestASynchronousFileStays` |
 | `move-fires-a-tasks-own-watches` | A task took the move for a reader. | The copy opens what it watches. | A live move is refused. A cold one copies those files after the stop. | `TestAWatchForReadsHearsNoMove` |
+| `move-swaps-an-overwritten-library-under-a-process` | A process ran new code. | A mapping keeps the image's file, and is restored by its path. | A live move is refused if the code in memory differs from a file that was copied up. | `TestCodeThatWasOverwrittenInALayerMovesOnlyCold` |
 | `cold-move-commits-a-program-that-cannot-start` | The task was lost. | Reads of settings were forgotten. | They are kept, and must exist on a cold move's target. | `TestAColdMoveNeedsTheProgramsSettingsAndTakesAllThatItSaves` |
 | `cold-move-fails-on-what-is-saved-at-the-stop` | It was stopped three times for nothing. | The freeze's limit on new regions held for cold moves too. | It does not. | The same |
 | `own-notice-refuses-a-move-back` | A move back was refused. | `perch run` wrote its last line to a leftover. | It records that file again, if nothing else has changed it. | `TestOnlyANoticeOfOursLeavesALeftoverUnchanged` |

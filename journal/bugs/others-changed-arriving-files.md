@@ -12,7 +12,10 @@ Each file is watched for other writers while it is written, and checked before e
 
 Hiding whole directories was rejected on paper: runc needs a bind mount's source before the freeze, and a directory that is a mount point cannot be renamed into place.
 
-**Tests.** `TestAChangeToWhatHasArrivedAbortsTheMove`, `TestAWriteToAHalfArrivedFileAbortsTheMove` and `TestAFileInACommonDirectoryIsHiddenUntilTheLastRound`.
+At first each region kept its own hidden names. But a directory can pass to another region in mid-move, and a file that was then removed came back (`TestAHiddenFileIsFoundThroughAnotherRegion`).
+One round could also find a name as both a file and a region, and the file then displaced the directory (`TestANameIsNotBothAFileAndARegion`).
+
+**Tests.** `TestAChangeToWhatHasArrivedAbortsTheMove`, `TestAnArrivalWaitsForAnotherThatBringsWhatBothRead`, `TestAWriteToAHalfArrivedFileAbortsTheMove` and `TestAFileInACommonDirectoryIsHiddenUntilTheLastRound`.
 The scripts are `task-started-in-mid-move-takes-the-arriving-volume`, `move-commits-without-a-file-that-was-cleaned-away`, `abort-deletes-what-a-resident-wrote` and `shared-script-makes-a-drain-give-up`.
 
 **Cost.** In the freeze the target looks at every name of a bind mount or a program's volume, and renames each hidden file. The stream is unchanged. Journals have two more kinds of step, which 0.5 ignores.

@@ -472,7 +472,7 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 	if m.offset >= uint64(len(r.places)) || !isRelative(m.other) {
 		return malformed(m)
 	}
-	first := r.arrived[filepath.Join(r.places[m.offset].path, r.places[m.offset].nameOf(m.other))]
+	first := r.arrived[filepath.Join(r.places[m.offset].path, r.nameOf(r.places[m.offset], m.other))]
 	if first == nil || first.attrs.isDir() || first.place.flags.has(flagPrivate) != p.flags.has(flagPrivate) {
 		return obstacle("remove the link", "%s is a hard link to a file that does not move with it", s.path)
 	}

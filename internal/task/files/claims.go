@@ -25,7 +25,7 @@ const (
 	// fillPatience is how long an arrival waits for another that is bringing files which both only read.
 	fillPatience = 2 * time.Minute
 	// startPatience outlasts the claim of a task that has just resumed.
-	startPatience = time.Second
+	startPatience = 2 * time.Second
 )
 
 func overlap(a, b string) bool { return within(a, b) || within(b, a) }

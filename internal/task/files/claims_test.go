@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover"
 )
 
 // another returns the same machine as another task sees it.
@@ -229,5 +232,33 @@ func TestOnlyANoticeOfOursLeavesALeftoverUnchanged(t *testing.T) {
 		if err := carry(t, b, a); (err == nil) != (others == [2]string{}) {
 			t.Errorf("with %q, the move back gave %v", others, err)
 		}
+	}
+}
+
+func TestAMoveWithinAMachineKeepsTheTasksRecord(t *testing.T) {
+	watchSyncs(t)
+	for _, readOnly := range []bool{false, true} {
+		a, b := pair(t, Tree{Kind: Bind, ReadOnly: readOnly})
+		fill(t, a.dir, "db", "one")
+		if must(t, carry(t, a, b), carry(t, b, b)); readOnly {
+			must(t, carry(t, b, a))
+			a, b = b, a
+		}
+		fill(t, b.dir, "db", "second")
+		must(t, carry(t, b, a))
+	}
+}
+
+func TestAnArrivalWaitsForAnotherThatBringsWhatBothRead(t *testing.T) {
+	watchSyncs(t)
+	for _, end := range []func(*move, fataler){(*move).commit, (*move).abort} {
+		a, b := pair(t, Tree{Kind: Bind, ReadOnly: true})
+		fill(t, a.dir, "settings", "one")
+		first, second := begin(a, b), begin(a.another(), b.another())
+		must(t, first.step(false), first.step(true), second.send(false))
+		waiting := mover.WithProgress(t.Context(), sync.OnceFunc(func() { end(first, t) }))
+		must(t, second.receiver.Receive(waiting, bytes.NewReader(second.stream), false), second.step(true))
+		second.commit(t)
+		alike(t, contents(t, a.dir), contents(t, b.dir))
 	}
 }

@@ -14,45 +14,49 @@ import (
 
 const hiddenPrefix = movePrefix + "new-"
 
-// nameOf returns the path that a file has for now.
-func (p *place) nameOf(rel string) string { return cmp.Or(p.hidden[rel], rel) }
+// nameOf returns the path that a file has in a place for now. It may have come by way of another place.
+func (r *Receiver) nameOf(p *place, rel string) string {
+	if hidden, ok := below(r.hidden[filepath.Join(p.path, rel)], p.path); ok {
+		return hidden
+	}
+	return rel
+}
 
 // hide turns a message and its spot to a hidden name.
 func (r *Receiver) hide(p *place, s *spot, m *message) error {
 	name, path := hiddenPrefix+rand.Text(), s.path
-	p.hidden[m.path] = filepath.Join(filepath.Dir(m.path), name)
-	m.path, s.name, s.path = p.hidden[m.path], name, filepath.Join(filepath.Dir(path), name)
+	r.hidden[path] = filepath.Join(filepath.Dir(path), name)
+	m.path, s.name, s.path = r.nameOf(p, m.path), name, r.hidden[path]
 	return r.journal.add(message{op: opHidden, path: s.path, other: path})
 }
 
 func (r *Receiver) publishAll() error {
-	synced := false
-	for _, p := range r.places {
-		for _, rel := range sortedKeys(p.hidden) {
-			if p.disk != nil && !synced { // no window has those names
-				if err := r.journal.sync(); err != nil {
-					return err
-				}
-				synced = true
-			}
-			if err := p.at(rel, func(s spot) error { return r.publish(p, s, rel) }); err != nil {
+	for _, hidden := range r.hidden {
+		if a := r.arrived[hidden]; a != nil && a.place.disk != nil { // no window has its name
+			if err := r.journal.sync(); err != nil {
 				return err
 			}
+		}
+	}
+	for _, path := range sortedKeys(r.hidden) {
+		if err := atPath(path, r.publish); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // publish gives a hidden file its name.
-func (r *Receiver) publish(p *place, s spot, rel string) error {
-	hidden := spot{s.dir, filepath.Base(p.hidden[rel]), filepath.Join(p.path, p.hidden[rel])}
+func (r *Receiver) publish(s spot) error {
+	hidden := spot{s.dir, filepath.Base(r.hidden[s.path]), r.hidden[s.path]}
 	a := r.arrived[hidden.path]
 	if a == nil {
 		return changedMeanwhile(s.path)
 	} else if err := r.checkIntact(hidden.path, a); err != nil {
 		return err
 	}
-	delete(p.hidden, rel)
+	delete(r.hidden, s.path)
+	rel, _ := below(s.path, a.place.path)
 	if err := rename(hidden.path, s.path); errors.Is(err, unix.EEXIST) {
 		return r.giveWay(a, hidden, s, rel)
 	} else if err != nil {
@@ -60,7 +64,7 @@ func (r *Receiver) publish(p *place, s spot, rel string) error {
 	}
 	delete(r.arrived, hidden.path)
 	r.arrived[s.path], a.rel = a, rel
-	r.changing(p, s)
+	r.changing(a.place, s)
 	return cmp.Or(r.restamp(s, flagFinal), r.journal.add(message{op: opRemove, path: hidden.path}))
 }
 
@@ -94,6 +98,6 @@ func (r *Receiver) replace(p *place, rel string, found status) error {
 		if err := r.setAside(p, s, found); err != nil {
 			return err
 		}
-		return r.publish(p, s, rel)
+		return r.publish(s)
 	})
 }

@@ -3,7 +3,6 @@ package files
 import (
 	"os"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,25 +45,18 @@ func TestAnUnmappingInALayerLosesNoWrite(t *testing.T) {
 }
 
 func TestAnUnlistedWriterLosesNoWrite(t *testing.T) {
-	if !isolated(t) {
-		return
-	}
 	watchSyncs(t)
-	plain, layered := begin(pair(t, Tree{Kind: Own})), begin(layers(t, ""))
-	layered.sender.task.Strays = func([]int) ([]int, error) { return ownProcess() }
-	pages := map[*move][]byte{}
-	for _, m := range []*move{plain, layered} {
-		fill(t, m.to.dir)
-		pages[m] = dirtyPage(t, fill(t, m.from.dir, "state", "one")+"/state")
+	a, b := pair(t, Tree{Kind: Own})
+	fill(t, b.dir)
+	m, page := begin(a, b), dirtyPage(t, fill(t, a.dir, "state", "one")+"/state")
+	must(t, m.step(false))
+	for _, c := range m.sender.files { // as if it had been mapped long ago
+		c.settled, c.idle = true, true
 	}
-	time.Sleep(coarsest + 50*time.Millisecond) // or they would be read again for being new
-	for m, page := range pages {
-		must(t, m.step(false))
-		page[0]++
-		must(t, unix.Munmap(page), m.step(true))
-		m.commit(t)
-		alike(t, picture(t, m.from.dir), picture(t, m.to.dir))
-	}
+	page[0]++
+	must(t, unix.Munmap(page), m.step(true))
+	m.commit(t)
+	alike(t, picture(t, a.dir), picture(t, b.dir))
 }
 
 func TestAWriteIsFoundAfterItsFileIsCopiedUp(t *testing.T) {
@@ -82,4 +74,21 @@ func TestAWriteIsFoundAfterItsFileIsCopiedUp(t *testing.T) {
 	must(t, m.step(true))
 	m.commit(t)
 	alike(t, picture(t, a.dir), picture(t, b.dir))
+}
+
+func TestCodeThatWasOverwrittenInALayerMovesOnlyCold(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := layers(t, "", "library", "first")
+	a.task.Processes = ownProcess
+	f, err := os.Open(a.dir + "/library")
+	must(t, err)
+	code, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_EXEC, unix.MAP_PRIVATE)
+	must(t, err, f.Close(), os.Chmod(f.Name(), 0o700), carry(t, a, b))
+	fill(t, a.dir, "library", "second")
+	refused(t, carry(t, a, b), "has since been overwritten")
+	a.task.Cold = true
+	must(t, carry(t, a, b), unix.Munmap(code))
 }

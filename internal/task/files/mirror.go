@@ -49,7 +49,7 @@ func (p *pass) keep(n *name) bool {
 	return true
 }
 
-// withoutContradictions drops a name that was found absent, if a later look has found a region there.
+// withoutContradictions drops a name that was found absent or no directory, if another look has found a region there.
 func withoutContradictions(names []*name) []*name {
 	roots := map[string]bool{}
 	for _, n := range names {
@@ -57,7 +57,7 @@ func withoutContradictions(names []*name) []*name {
 			roots[n.path] = true
 		}
 	}
-	return slices.DeleteFunc(names, func(n *name) bool { return n.mode == 0 && roots[n.path] })
+	return slices.DeleteFunc(names, func(n *name) bool { return (n.mode == 0 || n.channel.flags.has(flagPartial)) && roots[n.path] })
 }
 
 // mirror sends the difference between what the target has and the names of a scan.

@@ -204,3 +204,27 @@ func TestARecordHasNeitherARestoresDoingsNorADirectoryThatWas(t *testing.T) {
 	must(t, p.move("c"))
 	p.expect("c", "report", "packed")
 }
+
+func TestANameIsNotBothAFileAndARegion(t *testing.T) {
+	dir := &name{entry: entry{path: "/tmp/x", status: status{attrs: attrs{mode: unix.S_IFDIR}}}, channel: &channel{region: new(region)}}
+	file := &name{entry: entry{rel: "x", path: "/tmp/x", status: status{attrs: attrs{mode: unix.S_IFREG}}}, channel: &channel{region: &region{flags: flagPartial}}}
+	if got := withoutContradictions([]*name{dir, file}); len(got) != 1 || got[0] != dir {
+		t.Error("got", got)
+	}
+}
+
+func TestAHiddenFileIsFoundThroughAnotherRegion(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "", "drop/", "")
+	must(t, unix.Chmod(p.common+"/drop", 0o1777))
+	p.run("printf one | tee drop/gone drop/kept")
+	m := begin(p.at, p.site("b"))
+	must(t, m.step(false))
+	p.at.task.Recorder.Declare(Volumes{p.common + "/drop"}) // as when a link on the way to its volume is changed
+	p.run("rm drop/gone")
+	must(t, m.step(true))
+	m.commit(t)
+	p.expect("b", "drop/gone", "", "drop/kept", "one")
+}

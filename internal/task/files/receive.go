@@ -34,12 +34,14 @@ type Receiver struct {
 	volumes Volumes
 	history []string
 	left    map[string]likeness       // what the task left here, if it has a later state of that
+	earlier map[string]likeness       // what was brought, if it comes from another host of this machine
 	notes   map[string]map[string]use // by directory and name
 	journal journal
 
 	places   []*place
 	bells    []*os.File
 	arrived  map[string]*arrived // by path
+	hidden   map[string]string   // the paths that files have until they are published, by their own
 	asides   map[uint64]string   // by mount
 	file     *incoming
 	rounds   uint64 // that have ended
@@ -71,8 +73,6 @@ type place struct {
 	room   *headroom.Gauge
 	// written says that it has had a window, and inUse that another task reads it too.
 	written, inUse bool
-	// hidden has the names that files have until they are published, by their own.
-	hidden map[string]string
 }
 
 // An arrived file is one that the task has here.
@@ -112,7 +112,7 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
-		arrived: map[string]*arrived{}, asides: map[uint64]string{},
+		arrived: map[string]*arrived{}, asides: map[uint64]string{}, hidden: map[string]string{},
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(), synced: coarseNow(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
@@ -260,10 +260,10 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 		return err
 	}
 	name := m.path
-	m.path = p.nameOf(name)
+	m.path = r.nameOf(p, name)
 	err := p.at(m.path, func(s spot) error { return act(p, s, m) })
 	if m.op == opRemove {
-		delete(p.hidden, name)
+		delete(r.hidden, filepath.Join(p.path, name))
 		return unlessDisplaced(err)
 	} else if dir := filepath.Dir(filepath.Join(p.path, name)); absent(err) && r.arrived[dir] != nil {
 		return fmt.Errorf("%w: %w", err, changedMeanwhile(dir))
@@ -276,7 +276,7 @@ func (r *Receiver) begin(history []string) error {
 		return fmt.Errorf("clear up after an earlier move: %w", err)
 	}
 	record, err := r.task.Ledger.read()
-	if r.history = history; slices.Contains(history, record.token) {
+	if r.history, r.earlier = history, record.brought; slices.Contains(history, record.token) {
 		r.left = record.left
 	}
 	return err
@@ -293,7 +293,7 @@ func resolve(path string) (string, error) {
 }
 
 func (r *Receiver) addPlace(m message) (err error) {
-	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags, hidden: map[string]string{}}
+	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags}
 	if isProgram := r.task.Recorder != nil; isProgram != p.flags.has(flagProgram) || isProgram && p.flags.has(flagPrivate) {
 		return malformed(m)
 	}
@@ -574,6 +574,7 @@ func changedMeanwhile(path string) error {
 // brought is as in a record.
 func (r *Receiver) brought() map[string]likeness {
 	all := map[string]likeness{}
+	maps.Copy(all, r.earlier)
 	for path, a := range r.arrived {
 		switch {
 		case a.place.flags.letWrite(a.writable):
@@ -591,9 +592,8 @@ func (r *Receiver) Complete() bool { return r.complete }
 
 // Keep ends an arrival whose task now runs here.
 func (r *Receiver) Keep() (err error) {
-	err = r.unclaim()
 	if slices.ContainsFunc(r.places, func(p *place) bool { return !p.flags.has(flagPrivate) }) { // the task may have left such files elsewhere
-		err = errors.Join(err, r.task.Ledger.write(record{history: r.history, brought: r.brought()}))
+		err = r.task.Ledger.write(record{history: r.history, brought: r.brought()})
 	}
 	return errors.Join(err, r.journal.end(keep), r.close())
 }

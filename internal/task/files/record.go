@@ -596,7 +596,7 @@ func (r *Recorder) inherit(notes map[string]map[string]use) error {
 		handle, mount, err := unix.NameToHandleAt(atCwd, dir, 0)
 		if s, _ := lstat(dir); err == nil && !s.isDir() { // it was one in an earlier round
 			continue
-		} else if absent(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind
+		} else if displaced(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind
 			continue
 		} else if err != nil {
 			return fmt.Errorf("note the program's use of %s: %w", dir, err)

@@ -111,15 +111,16 @@ type pass struct {
 	own      []string       // a program's directories
 	writable map[inode]bool // has all that the task's processes hold
 	mapped   map[inode]bool // for writing
-	looked   bool           // for other users
-	unseen   error          // by that look
+	mappers  map[inode][]int
+	looked   bool  // for other users
+	unseen   error // by that look
 
 	listeners *listeners
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
 func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
-	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}}
+	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}, mappers: map[inode][]int{}}
 	if p.pids, err = s.task.Processes(); err != nil {
 		return nil, nil, err
 	}
@@ -134,6 +135,9 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	for _, h := range slices.Concat(holds, holdsOfAll(strays)) {
 		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
 		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
+		if h.mapped {
+			p.mappers[h.status.inode] = append(p.mappers[h.status.inode], h.pid)
+		}
 	}
 	s.watcher.collect()
 	if p.mounts, err = readMounts(); err != nil {
@@ -359,6 +363,9 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 				}
 			}
 		}
+		if err := p.checkLoaded(n); err != nil {
+			return nil, err
+		}
 		if e.pinned && c.flags.letWrite(n.mine) {
 			return nil, obstacle(remedyChattr, "%s is immutable or append-only, which a move does not keep", e.path)
 		}
@@ -453,7 +460,7 @@ func (s *Sender) Left(certainly bool) error {
 	var err error
 	var paths []string
 	if certainly && !s.recorded {
-		err = s.task.Ledger.Drop()
+		err = s.dropRecord()
 	}
 	for _, n := range s.leftovers() {
 		paths = append(paths, n.path)
@@ -469,6 +476,15 @@ func (s *Sender) Left(certainly bool) error {
 	}
 	_ = syncPaths(paths) // so that they fit their record after a power cut, though the task no longer depends on them
 	return errors.Join(err, s.close())
+}
+
+// dropRecord spares one that the target has written, since two hosts of one machine have one ledger.
+func (s *Sender) dropRecord() error {
+	r, err := s.task.Ledger.read()
+	if err != nil || slices.Equal(r.history, s.history) {
+		return err
+	}
+	return s.task.Ledger.Drop()
 }
 
 func (s *Sender) close() error {

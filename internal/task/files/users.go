@@ -21,6 +21,7 @@ type hold struct {
 	status status
 	writes bool
 	mapped bool
+	pid    int // if it is the task's
 	// watches is set instead for a descriptor of inotify or fanotify. It is the file that lists them.
 	watches string
 }
@@ -66,7 +67,10 @@ func holdsOf(process string, skipPrivate bool) (all []hold) {
 
 func holdsOfAll(pids []int) (all []hold) {
 	for _, pid := range pids {
-		all = append(all, holdsOf(fmt.Sprint("/proc/", pid), false)...)
+		for _, h := range holdsOf(fmt.Sprint("/proc/", pid), false) {
+			h.pid = pid
+			all = append(all, h)
+		}
 	}
 	return all
 }
