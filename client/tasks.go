@@ -37,6 +37,8 @@ type Task struct {
 	Move   *OpenMove // nil unless the task is moving
 	// CheckpointHost keeps the state of a task that was lost in mid-move; see RestartRequest.FromCheckpoint.
 	CheckpointHost string
+	// Unconfirmed says that Host has yet to rejoin a store that lost history, so the task may have left it since.
+	Unconfirmed bool
 }
 
 // An OpenMove is a move that has begun and not ended.
@@ -59,6 +61,7 @@ func taskFrom(t *perchv1.Task) Task {
 		Tenant:  addr.Tenant(t.GetTenant()),
 
 		CheckpointHost: t.GetCheckpointHost(),
+		Unconfirmed:    t.GetUnconfirmed(),
 	}
 	if t.GetMove() != nil {
 		task.Move = new(openMoveFrom(t.Move))
@@ -277,7 +280,7 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 		case among(d.Stuck):
 			t.State = TaskStuck
 		}
-		t.CheckpointHost = d.CheckpointHosts[uint32(i)]
+		t.CheckpointHost, t.Unconfirmed = d.CheckpointHosts[uint32(i)], among(d.Unconfirmed)
 		tasks[i] = t
 	}
 	return tasks, nil

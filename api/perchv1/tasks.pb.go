@@ -927,6 +927,8 @@ type Details struct {
 	// empty, and only `tasks` tells the two states apart.
 	Lost    []uint32 `protobuf:"varint,8,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	Unknown []uint32 `protobuf:"varint,9,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
+	// The positions of those that have Task.unconfirmed, in order.
+	Unconfirmed []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Task.tenant, parallel to the columns. Empty if all are of the default tenant.
 	Tenants       []string `protobuf:"bytes,15,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1022,6 +1024,13 @@ func (x *Details) GetLost() []uint32 {
 func (x *Details) GetUnknown() []uint32 {
 	if x != nil {
 		return x.Unknown
+	}
+	return nil
+}
+
+func (x *Details) GetUnconfirmed() []uint32 {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return nil
 }
@@ -2741,7 +2750,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\x89\x03\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xab\x03\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
@@ -2752,7 +2761,9 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05stuck\x18\x06 \x03(\rR\x05stuck\x12Q\n" +
 	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x12\x12\n" +
 	"\x04lost\x18\b \x03(\rR\x04lost\x12\x18\n" +
-	"\aunknown\x18\t \x03(\rR\aunknown\x12\x18\n" +
+	"\aunknown\x18\t \x03(\rR\aunknown\x12 \n" +
+	"\vunconfirmed\x18\n" +
+	" \x03(\rR\vunconfirmed\x12\x18\n" +
 	"\atenants\x18\x0f \x03(\tR\atenants\x1aB\n" +
 	"\x14CheckpointHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

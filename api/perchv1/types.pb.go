@@ -544,6 +544,8 @@ type Task struct {
 	Name string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	// The host that keeps the state of a task that was lost in mid-move; see RestartTaskRequest.from_checkpoint.
 	CheckpointHost string `protobuf:"bytes,10,opt,name=checkpoint_host,json=checkpointHost,proto3" json:"checkpoint_host,omitempty"`
+	// The store has lost history, and this host has yet to rejoin, so the task may have left it since.
+	Unconfirmed bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Empty for the default tenant.
 	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -648,6 +650,13 @@ func (x *Task) GetCheckpointHost() string {
 		return x.CheckpointHost
 	}
 	return ""
+}
+
+func (x *Task) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *Task) GetTenant() string {
@@ -914,7 +923,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x05cause\x18\x14 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\"7\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xba\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xdc\x02\n" +
 	"\x04Task\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x12\n" +
@@ -926,7 +935,8 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x04move\x18\b \x01(\v2\x12.perch.v1.OpenMoveR\x04move\x12\x12\n" +
 	"\x04name\x18\t \x01(\tR\x04name\x12'\n" +
 	"\x0fcheckpoint_host\x18\n" +
-	" \x01(\tR\x0echeckpointHost\x12\x16\n" +
+	" \x01(\tR\x0echeckpointHost\x12 \n" +
+	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06tenant\x18\x0f \x01(\tR\x06tenant\"\x8e\x01\n" +
 	"\bOpenMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +

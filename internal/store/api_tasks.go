@@ -133,8 +133,8 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		if isHost && res.Task.State == perchv1.TaskState_TASK_STATE_UNKNOWN { // wherever it is, it is not on the caller's machine
 			res.Task.State = perchv1.TaskState_TASK_STATE_LOST
 		}
-		// A host removes its own copy of a task that runs elsewhere.
-		if t, _ := m.Feed().Table().Get(id); isHost && m.Unconfirmed(t) && !(hostScope{from}).has(t.Locator) {
+		// A host removes its own copy of a task that runs elsewhere, and one of 0.5 goes by the state alone.
+		if t, _ := m.Feed().Table().Get(id); isHost && res.Task.Unconfirmed && !(hostScope{from}).has(t.Locator) {
 			res.Task.State = perchv1.TaskState_TASK_STATE_UNKNOWN
 		}
 		res.Revision = m.Revision()

@@ -92,6 +92,7 @@ func hostMessage(h *state.Host) *perchv1.Host {
 type taskRow struct {
 	addr.Mapping
 	checkpointHost string
+	unconfirmed    bool
 	state          state.TaskState
 	host, kind     string
 	name           string
@@ -105,7 +106,7 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 	if taskState == state.TaskRunning && h != nil && s.core.Stuck(now, h, t.ID) {
 		taskState = state.TaskStuck
 	}
-	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID), tenant: m.Tenant(t.ID)}
+	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID), tenant: m.Tenant(t.ID), unconfirmed: m.Unconfirmed(t)}
 	if h != nil {
 		r.host = h.Name
 	}
@@ -142,6 +143,7 @@ func (r taskRow) message() *perchv1.Task {
 	return &perchv1.Task{
 		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
 		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name, Tenant: string(r.tenant), CheckpointHost: r.checkpointHost,
+		Unconfirmed: r.unconfirmed,
 	}
 }
 
@@ -174,6 +176,9 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 			d.Lost = append(d.Lost, uint32(i))
 		case state.TaskUnknown:
 			d.Unknown = append(d.Unknown, uint32(i))
+		}
+		if r.unconfirmed {
+			d.Unconfirmed = append(d.Unconfirmed, uint32(i))
 		}
 		if r.checkpointHost != "" {
 			if d.CheckpointHosts == nil {

@@ -11,12 +11,17 @@ import (
 	"perch.example/perch/internal/store/backup"
 )
 
-// restore replaces a store of one replica with a backup, and waits until its hosts have rejoined.
-func (c *testCluster) restore(file []byte) {
+// replace puts a backup in the place of a store of one replica.
+func (c *testCluster) replace(file []byte) {
 	check(c.tb, c.stores[0].Close())
 	c.configs[0].DataDir = c.tb.TempDir()
 	check(c.tb, store.Restore(c.configs[0], must(backup.Read(file)), store.RestoreOptions{}))
 	c.start(0)
+}
+
+// restore is replace, and waits until the hosts have rejoined.
+func (c *testCluster) restore(file []byte) {
+	c.replace(file)
 	c.eventually(func() bool {
 		census, err := c.Reconcile(c.ctx, client.ReconcileRequest{})
 		return err == nil && (census == nil || census.Serving && census.Answered+census.SilentCount == 0)
@@ -72,4 +77,17 @@ func TestACallersOwnIDTakesEffectOnceAcrossARestore(t *testing.T) {
 		request.RequestID = failure.RequestID
 	}
 	c.create(1, "h0")
+}
+
+func TestATaskIsUnconfirmedWhileItsHostIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	id := c.create(1, "h0")
+	file := must(c.Backup(c.ctx))
+	check(t, c.hosts[0].Close())
+	c.replace(file)
+	got := must(c.GetTask(c.ctx, id))
+	if listed := collect(c.ListTasks(c.ctx, client.TaskFilter{})); !got.Unconfirmed || !reflect.DeepEqual(listed, []client.Task{got}) {
+		t.Errorf("it is %+v, and listed as %+v", got, listed)
+	}
 }

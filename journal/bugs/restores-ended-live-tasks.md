@@ -12,6 +12,7 @@
 | `rehearsal-with-the-fleets-keys`, `TestAStrangerDisplacesNothingUntilTheFleetsHostIsOff` | A rehearsal's copy had the higher epoch, and replaced the live task. | A host that registered beyond all that the fleet has seen cannot rejoin while it would take a name or a task from one of the fleet that answers. |
 | `TestAVouchEndsNoTaskThatAnEarlierRestoreLeftUnknown` | A vouch undid uncertain deletions and restarts, but not those of identifiers that an earlier restore had left missing. | It goes through those too. |
 | `restore-deletes-a-rebooted-sources-container`, `TestABackupsWordForATaskIsUnconfirmedUntilItsHostRejoins` | A host removed the only whole copy, since the backup had the task running elsewhere. | Other hosts are told `unknown` until that one has claimed it. |
+| `restore-in-mid-move-deletes-a-pod`, `TestATaskIsUnconfirmedWhileItsHostIsAwaited` | The controller believed the backup's source, and deleted the twin in which the program ran. | Such a task is `unconfirmed`, and the controller waits. |
 | `if-empty-passes-a-rack-that-a-restore-awaits`, `TestNoRackIsEmptyWhileANamelessHostIsAwaited` | A rack passed as empty while a nameless host ran a task in it. | `--if-empty` and `retire` have the drain's guard. |
 | `repeated-reopen-counts-none-lost` | A second `reopen` counted no lost task. | It counts them. |
 

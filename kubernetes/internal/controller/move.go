@@ -208,7 +208,7 @@ func (m *move) whileAtSource(ctx context.Context, step func(context.Context) err
 		m.enter(api.Lost, lostMessage)
 	case task.State == client.TaskDeleted:
 		return m.ended(ctx)
-	case task.State == client.TaskMoving || task.State == client.TaskUnknown:
+	case task.State == client.TaskMoving || task.State == client.TaskUnknown || task.Unconfirmed:
 		m.again = poll
 		return m.oversee(ctx)
 	case task.Host == m.Status.To.Node:
