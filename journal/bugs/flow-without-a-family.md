@@ -18,7 +18,7 @@
 An agent that inherits a device with no record lists the task's sockets. The record is written again with the attachment's, and only a new hashed alias waits for it.
 
 **Tests.** `TestSocketsOfTwoFamiliesWithOnePortStayApart`, `TestARefusalReachesTheSocketWhosePortWasChanged`, `TestAPeerKeepsItsAliasForASocketOfBothFamilies` and
-`TestAnIPv4ConnectionOnADeviceOutlastsItsAgentAndItsRecord`.
+`TestAnIPv4ConnectionOnADeviceOutlastsItsAgentAndItsRecord`. `holds-shared-ports-through-moves` takes such sockets through real moves.
 
 **Cost.** In a task that has used IPv4, two socket lookups for each SYN that it sends, and for each UDP flow every 100 ms. A freeze sends 20 bytes for each note.
 A host of 0.5 ignores notes, so a connection on a spare port does not last a move to one.

@@ -96,7 +96,7 @@ func (s *still) ask(flows []flow, question func(flow) segment.Segment, patience 
 		}
 		for deadline := time.Now().Add(patience); len(unanswered) > 0 && s.drain(time.Until(deadline)); {
 			for f, had := range unanswered {
-				if at := slices.IndexFunc(s.segments[f][had:], func(t segment.Segment) bool { return len(t.Data()) == 0 && !t.Has(segment.FIN) }); at >= 0 {
+				if at := findAnswer(s.segments[f][had:]); at >= 0 {
 					answers[f] = s.segments[f][had+at]
 					s.segments[f] = slices.Delete(s.segments[f], had+at, had+at+1)
 					delete(unanswered, f)
@@ -108,6 +108,18 @@ func (s *still) ask(flows []flow, question func(flow) segment.Segment, patience 
 		}
 	}
 	return answers
+}
+
+// findAnswer returns the index of the first segment without data, or -1. It passes over a probe that a timer has sent just before,
+// whose sequence number is one too low.
+func findAnswer(sent []segment.Segment) int {
+	at := -1
+	for i, t := range sent {
+		if len(t.Data()) == 0 && !t.Has(segment.FIN) && (at < 0 || sent[at].Bare() && t.Seq() == sent[at].Seq()+1) {
+			at = i
+		}
+	}
+	return at
 }
 
 // stray is a segment that no socket accepts. Each answers with its sequence numbers and its clock (RFC 5961, 4.2),

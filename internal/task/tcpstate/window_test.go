@@ -116,3 +116,32 @@ func fillWindow(t *testing.T, client, server *task, c *int) {
 		return info(c).Snd_wnd == 0 && info(c).Unacked == 0 && info(c).Notsent_bytes > 0
 	})
 }
+
+// A slowKernel lets a socket probe its peer's window between Gather's first read of the device and its questions.
+type slowKernel struct {
+	*stack
+	waited bool
+}
+
+func (k *slowKernel) Inject(packet []byte) error {
+	for !k.waited {
+		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(k.tun), Events: unix.POLLIN}}, -1)
+		k.waited = n > 0
+	}
+	return k.stack.Inject(packet)
+}
+
+func TestAWindowProbeIsNotTakenForASocketsState(t *testing.T) {
+	client, server := newTasks(t, 1)
+	c, _ := connection(client, server)
+	for info := new(unix.TCPInfo); info.Notsent_bytes == 0 || info.Snd_wnd > 0 || info.Unacked > 0; {
+		_, _ = unix.Write(*c, noise)
+		exchange(client, server)
+		info = must(unix.GetsockoptTCPInfo(*c, unix.SOL_TCP, unix.TCP_INFO))
+	}
+	client.close(c)
+	client.watch.Attach(&slowKernel{stack: client.stack})
+	if _, err := client.watch.Gather(new(journal)); err != nil {
+		t.Error(err)
+	}
+}
