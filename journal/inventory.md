@@ -17,3 +17,12 @@ Much else can be read only in the kernel's structures: a socket's groups, an epo
 `peek.Reader` is one small program that reads a word, and the lists are walked in Go, by the names in the kernel's BTF. It needs Linux 5.14, and a kernel that lacks a member fails only the moves that need it.
 
 It is still a list. State that no trait reads passes unseen.
+
+**What it costs,** with [the brake](killed-dump.md). These are the median stalls in ms of five moves of a C program of 8 MiB, with the two builds in turn, on four cores that other work shared. No time was stolen.
+
+| Threads | 0.5 | Now |
+|---|---|---|
+| 1 | 55, 53, 51 | 55, 70, 56 |
+| 200 | 313, 324, 316 | 395, 359, 322 |
+
+A target also builds its BPF probe before the freeze, where it used to wait for the task's next move. Each edge-triggered socket costs the source three more calls, which was not measured.
