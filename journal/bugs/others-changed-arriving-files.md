@@ -18,4 +18,6 @@ One round could also find a name as both a file and a region, and the file then 
 **Tests.** `TestAChangeToWhatHasArrivedAbortsTheMove`, `TestAnArrivalWaitsForAnotherThatBringsWhatBothRead`, `TestAWriteToAHalfArrivedFileAbortsTheMove` and `TestAFileInACommonDirectoryIsHiddenUntilTheLastRound`.
 The scripts are `task-started-in-mid-move-takes-the-arriving-volume`, `move-commits-without-a-file-that-was-cleaned-away`, `abort-deletes-what-a-resident-wrote` and `shared-script-makes-a-drain-give-up`.
 
-**Cost.** In the freeze the target looks at every name of a bind mount or a program's volume, and renames each hidden file. The stream is unchanged. Journals have two more kinds of step, which 0.5 ignores.
+**Cost.** In the freeze the target looks at every name of a bind mount or a program's volume, and renames each hidden file.
+With 10,000 small files in a bound tmpfs, the last round at both ends took 85, 96 and 103 ms, against 59, 49 and 46 under 0.5, in alternate runs on a busy machine.
+The stream is unchanged. Journals have two more kinds of step, which 0.5 ignores.

@@ -223,6 +223,7 @@ func TestAHiddenFileIsFoundThroughAnotherRegion(t *testing.T) {
 	m := begin(p.at, p.site("b"))
 	must(t, m.step(false))
 	p.at.task.Recorder.Declare(Volumes{p.common + "/drop"}) // as when a link on the way to its volume is changed
+	must(t, m.step(false))
 	p.run("rm drop/gone")
 	must(t, m.step(true))
 	m.commit(t)
