@@ -130,6 +130,7 @@ func TestAnOpenFileIsPassedOverOnlyWhileItIsIdle(t *testing.T) {
 }
 
 func TestAMappingForReadingHidesNoneForWriting(t *testing.T) {
+	needMapFiles(t)
 	m, f := withOpenFile(t, memoryDir(t), minWatched)
 	readOnly, err := os.Open(f.Name())
 	must(t, err)

@@ -161,6 +161,7 @@ func TestTheFreezeCarriesOnlyChanges(t *testing.T) {
 }
 
 func TestWritesThroughAMappingAreFound(t *testing.T) {
+	needMapFiles(t)
 	memory := memoryDir(t)
 	var moves []*move
 	mapped := map[string][]byte{}
@@ -305,4 +306,10 @@ func FuzzReceive(f *testing.F) {
 			t.Errorf("beside the tree are %v", entries)
 		}
 	})
+}
+
+func needMapFiles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("following /proc/PID/map_files needs root, as every mover has")
+	}
 }
