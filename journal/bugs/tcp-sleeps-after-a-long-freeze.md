@@ -38,3 +38,4 @@ Hiding selective acknowledgements too was tried, and one run of three had a wait
 **It came back** in an independent rerun, and in three runs of three on a busy machine, with waits of 2.2 to 3.3 s. `ss` showed a sender that had measured the freeze after all, and whose agent was resending for it at a crawl.
 Only a whole kept segment, of up to 64 KiB, counted as progress, so ten packets went each half second. Now any acknowledgement counts, and doubles the next resend (`TestResendsGrowWhileTheyAreAcknowledged`).
 Four runs of six then held, three at a time on four cores at low priority. The other two had waits of 2.1 and 4.7 s, and `ss` showed no timer of over 2 s in them. A later run at normal priority waited 3.6 s, so it is **not fixed**.
+Three more runs all failed, by 2.5 to 3.2 s. Each late sender used BBR, and was resending its window with a `cwnd` of 1, one segment for each delayed acknowledgement. Prompt acknowledgements for such a peer are the next thing to try.
