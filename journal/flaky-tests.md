@@ -91,3 +91,9 @@ Now only the look at the pipe makes an obstacle. Then 300 moves of a program tha
 
 **A signal after the last word.** `TestRunSaysWhenLastWordsAreLost` repeats SIGTERM until `perch run` ends, and once saw it die of that signal after it had printed its error.
 The command gave the signals back just before it exited. Sixty plain tries never hit that instant, and holding `exit_group` with strace hit it at once. The signals now stay caught.
+
+**A round that was early.** `TestEveryChangeReachesTheStage` panicked once in CI, at a load average of over 100, and failed twice more in a stress run. The puppet had not stopped within 250 ms,
+so tracking was put off for a second, and the round said that it was early. A move then goes on with more rounds, but the test counted two and froze. Its rounds now heed that too.
+
+**An audit beside other work.** In the same run, 13 replies of the audit "never arrived". Its record shows hosts kept from running for 50 to 350 ms, 74 times in 6 s. The replies were late,
+as 283 other messages were, and a planned fault then killed a host with its tasks. The judge excuses lateness under starvation, but no message that is missing. It is unchanged: CI needs the machine to itself.
