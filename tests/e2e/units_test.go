@@ -67,3 +67,21 @@ func TestUnitsRestartAfterCrashesButNotAfterBadSettings(t *testing.T) {
 		}
 	}
 }
+
+// By systemd.exec(5), each of these gives a service a mount namespace from which no mount propagates.
+func TestAnAgentWithNamespacesHasTheMachinesMounts(t *testing.T) {
+	private := strings.Fields(`ProtectSystem ProtectHome ProtectProc ProtectKernelTunables ProtectKernelModules ProtectKernelLogs ProtectControlGroups
+		PrivateTmp PrivateDevices PrivateMounts ReadWritePaths ReadOnlyPaths InaccessiblePaths ExecPaths NoExecPaths BindPaths BindReadOnlyPaths TemporaryFileSystem`)
+	settings := map[string]string{}
+	for _, file := range []string{"perch-host.service", "namespaces.conf"} {
+		for line := range strings.Lines(string(must(os.ReadFile("../../packaging/systemd/" + file)))) {
+			key, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+			settings[key] = value
+		}
+	}
+	for _, key := range private {
+		if value := settings[key]; value != "" && value != "no" {
+			t.Errorf("the drop-in leaves %s=%s", key, value)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -195,9 +196,25 @@ func (m *member) checkAwaited() error {
 	return nil
 }
 
-// run starts a container afresh.
-func (c *Container) run(m *member) error {
-	return c.start(m, wrapper.Order{Args: []string{"run"}, Env: os.Environ()})
+// create makes a container afresh, for Resume to start.
+func (c *Container) create(m *member) error {
+	err := c.start(m, wrapper.Order{Args: []string{"create"}, Env: os.Environ()})
+	m.created = err == nil
+	return err
+}
+
+// checkCgroupFree fails if the container would impose its limits on another's processes.
+func (m *member) checkCgroupFree() error {
+	path := m.runtime.CgroupPath(m.Config)
+	own, err := runc.CgroupsOf(os.Getpid())
+	if err != nil || path == "" {
+		return err
+	}
+	pids, err := own.At(path).Processes()
+	if slices.ContainsFunc(pids, func(pid int) bool { return pid != m.standIn }) {
+		return fmt.Errorf("the cgroup %s of container %s is in use on the target", path, m.ID)
+	}
+	return err
 }
 
 // start has runc bring a container to life. It never does so twice.

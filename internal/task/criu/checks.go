@@ -27,10 +27,11 @@ const (
 )
 
 // A check finds something that a move would lose, or that would make it fail. It changes nothing that the task can see.
-// It has one of tree and network, which runs in the task's namespace.
+// It has one of tree, trees and network, which runs in the task's namespace.
 type check struct {
 	at      moment
 	tree    func(Tree) error
+	trees   func([]Tree) error
 	network func(*Pipeline, mover.Task) error
 	remedy  string
 }
@@ -62,6 +63,13 @@ var checks = []check{
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
 	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
+	{at: running | dumping, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
+	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name"},
+	{at: dumping, trees: checkSharedPipesEmpty},
+	{at: running, trees: func(trees []Tree) error { // and again in the pause
+		_, err := systemVGuests(trees)
+		return err
+	}},
 	{at: running, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
 	{at: paused, tree: ofContainer(checkAllRan), remedy: "send it SIGCONT"},
 	{at: running, network: func(p *Pipeline, t mover.Task) error { // and again as they are sent
@@ -130,6 +138,9 @@ func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq[mov
 			var err error
 			if c.network != nil {
 				err = p.inNetwork(t, func() error { return c.network(p, t) })
+			}
+			if c.trees != nil && len(trees) > 1 {
+				err = c.trees(trees)
 			}
 			for i := 0; c.tree != nil && err == nil && i < len(trees); i++ {
 				err = c.tree(trees[i])

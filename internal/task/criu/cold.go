@@ -14,7 +14,7 @@ import (
 	"perch.example/perch/mover"
 )
 
-// This file has the cold moves of containers that have no engine. Their annotations stand for an engine's labels.
+// This file has the cold moves of containers. The annotations of those that have no engine stand for an engine's labels.
 
 const stopSignalKey = "org.opencontainers.image.stopSignal"
 
@@ -45,9 +45,12 @@ func (m *member) stopping() (unix.Signal, time.Duration, error) {
 }
 
 // Stop implements Stopper. The supervisor is in the task's network namespace, and starts the containers there if the move aborts.
-func (c *Container) Stop(ctx context.Context, _ mover.Task) error {
+func (c *Container) Stop(ctx context.Context, t mover.Task) error {
 	if c.members[0].record != nil { // whose engine has stopped them, and would start them
 		return nil
+	}
+	if err := cmp.Or(c.each((*member).checkRuns), checkNoStranger(t, c.found)); err != nil {
+		return err
 	}
 	ctx = context.WithoutCancel(ctx)
 	for i, m := range c.members {
@@ -66,3 +69,15 @@ func (c *Container) Stop(ctx context.Context, _ mover.Task) error {
 		return m.adopt(m.bundle)
 	})
 }
+
+// checkRuns fails if the container has ended by itself. Its work is then done, and must not be done again.
+func (m *member) checkRuns() error {
+	state, err := m.runtime.Client().State(context.Background(), m.ID)
+	if err == nil && (state.Status != "running" || state.Pid != m.root) {
+		return fmt.Errorf("container %s no longer runs", m.ID)
+	}
+	return err
+}
+
+// Load implements Loader. runc does all that can fail, and leaves each first process waiting to execute its program.
+func (c *Container) Load(context.Context, mover.Task) error { return c.each(c.create) }

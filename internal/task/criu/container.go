@@ -35,8 +35,10 @@ type Container struct {
 	// note is a file with the ids of the supervisor's children, which outlive it. Their bundles are beside it.
 	note string
 
-	members []*member // as Trees last found them, or as they arrive
-	known   bool      // a move began in this process, so the members are right
+	members []*member    // as Trees last found them, or as they arrive
+	found   []*member    // by Trees, with the pause container
+	alone   func() error // says in the freeze whether another has come since
+	known   bool         // a move began in this process, so the members are right
 	cold    bool
 	root    atomic.Int64
 
@@ -102,7 +104,8 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 	if err := c.each(func(m *member) error { return m.survey(ctx, c.bundles()) }); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.checkNoStranger(t), c.checkNamespaces()); err != nil {
+	c.found = slices.Clone(c.members)
+	if err := cmp.Or(checkNoStranger(t, c.found), c.checkNamespaces()); err != nil {
 		return nil, err
 	}
 	if c.members = slices.DeleteFunc(c.members, func(m *member) bool { return m.noted.Pause }); len(c.members) == 0 {
@@ -127,11 +130,25 @@ func (c *Container) Describe(context.Context, mover.Task) (any, error) {
 }
 
 // Pause implements Workload.
-func (c *Container) Pause(_ context.Context, _ mover.Task, trees []Tree) error {
-	return c.each(func(m *member) error {
+func (c *Container) Pause(_ context.Context, t mover.Task, trees []Tree) error {
+	found := slices.Clone(c.found)
+	for _, m := range c.members {
+		found = append(found, &member{root: m.criu.pid}) // which changes its root as it dumps
+	}
+	alone := sync.OnceValue(func() error { return checkNoStranger(t, found) })
+	go func() { _ = alone() }() // beside the dump, since it looks at every process of the machine
+	c.alone = alone
+	if err := c.each(func(m *member) error {
 		m.brake = c.newBrake(m)
 		return m.pause(&trees[slices.Index(c.members, m)])
-	})
+	}); err != nil {
+		return err
+	}
+	guests, err := systemVGuests(trees)
+	for _, tree := range trees {
+		c.member(tree).guest = guests[tree.Name]
+	}
+	return err
 }
 
 func (c *Container) newBrake(m *member) *brake { return &brake{path: c.note + ".brake-" + m.ID} }
@@ -141,8 +158,13 @@ func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Imag
 	m := c.member(tree)
 	var checks errgroup.Group
 	checks.Go(func() error { return m.checkLimitsUnchanged(m.root) })
-	if err := cmp.Or(m.dump(tree, images), checks.Wait()); err != nil {
+	if err := cmp.Or(m.dump(tree, images), checks.Wait(), c.alone()); err != nil {
 		return d, err
+	}
+	if m.guest {
+		if err := dropSystemV(images); err != nil {
+			return d, err
+		}
 	}
 	if d.Input = m.input(); m.noted.Engine == transit.Containerd {
 		d.Input, err = "", checkEmpty(tree, d.Input) // which need not have ended, since the target's has not
@@ -184,6 +206,8 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 			return nil, fmt.Errorf("the target's runtime has made no container %s", b.ID)
 		}
 		if err := m.adopt(b); err != nil {
+			return nil, err
+		} else if err := m.checkCgroupFree(); err != nil {
 			return nil, err
 		}
 		c.members = append(c.members, m)
@@ -230,12 +254,18 @@ func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err er
 }
 
 // Resume implements Workload.
-func (c *Container) Resume(context.Context, mover.Task) error {
+func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
 	return c.each(func(m *member) error {
 		if m.due {
-			if err := c.run(m); err != nil {
+			if err := c.create(m); err != nil {
 				return err
 			}
+		}
+		if m.created {
+			if err := m.runtime.Client().Start(context.WithoutCancel(ctx), m.ID); err != nil {
+				return err
+			}
+			m.created = false
 		}
 		return m.resume()
 	})
@@ -248,7 +278,7 @@ func (c *Container) recover(ctx context.Context, t mover.Task) (err error) {
 	if c.members, err = c.find(ctx, t); err == nil {
 		err = c.each(func(m *member) error {
 			m.brake = c.newBrake(m)
-			return m.recover(ctx)
+			return m.recover(ctx, t.Cold)
 		})
 	}
 	c.known = err == nil

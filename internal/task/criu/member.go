@@ -46,11 +46,13 @@ type member struct {
 	criu     *worker  // that waits to dump or restore it, or nil
 	freezer  freezer  // at the source
 	brake    *brake   // likewise
+	guest    bool     // likewise: another member's images have the System V objects that the two share
 	external []string // likewise: the mount points that CRIU leaves alone
 	arrival  *arrival // at the target
 	paused   bool     // by a checkpoint
 	stopped  bool     // by a restore
 	due      bool     // it has no process, and Resume must start it afresh
+	created  bool     // by runc, which has yet to start it
 }
 
 // survey reads how the container runs now. A bundle in ownBundles is one that a move made.
@@ -188,17 +190,19 @@ func extendSettings(images Images, work, more string) error {
 }
 
 // recover finds out what a dead supervisor has left the container to need.
-func (m *member) recover(ctx context.Context) error {
+func (m *member) recover(ctx context.Context, cold bool) error {
 	if m.record != nil && m.record.Waiting() {
 		m.root, m.standIn = m.record.Root(), m.record.StandIn()
-		m.stopped, m.due = m.root != 0, m.root == 0
-		return nil
+		m.stopped, m.due = m.root != 0 && !cold, m.root == 0
+		if m.due || !cold {
+			return nil
+		}
 	}
 	state, err := m.runtime.Client().State(ctx, m.ID)
 	if err != nil {
 		return err
 	}
-	m.root, m.paused = state.Pid, state.Status == "paused"
+	m.root, m.paused, m.created = state.Pid, state.Status == "paused", state.Status == "created"
 	return m.brake.load()
 }
 

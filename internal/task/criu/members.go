@@ -108,13 +108,13 @@ func sameFile(a, b string) bool {
 
 // checkNoStranger fails if the task's namespace has a container that is no member, and so would be left with no network.
 // A process with the machine's root, such as a tcpdump, is only a visitor.
-func (c *Container) checkNoStranger(t mover.Task) error {
+func checkNoStranger(t mover.Task, members []*member) error {
 	all, err := procfs.AllProcs()
 	for _, p := range all {
 		if !sameFile(procPath(p.PID, "ns/net"), t.Namespace) || sameFile(procPath(p.PID, "root"), "/") {
 			continue
 		}
-		if slices.ContainsFunc(c.members, func(m *member) bool { return m.has(p.PID) }) {
+		if slices.ContainsFunc(members, func(m *member) bool { return m.has(p.PID) }) {
 			continue
 		}
 		if name, err := p.Comm(); err == nil && sameFile(procPath(p.PID, "ns/net"), t.Namespace) { // or it has ended meanwhile

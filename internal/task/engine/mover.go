@@ -163,6 +163,7 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 	if n.StopTimeout = facts.StopTimeout; earlier != nil {
 		n.Namespace = earlier.Namespace
 	}
+	spareAll(n, true)
 	if err := m.notes.Save(n); err != nil {
 		return p, err
 	}
@@ -184,11 +185,21 @@ func (m *Mover) stop(ctx context.Context, t mover.Task) error {
 	n, err := m.notes.Get(t.Token)
 	if n == nil {
 		return err
+	} else if err := checkMembers(n, t); err != nil {
+		return err
 	} else if err := m.allocate(n, false); err != nil { // or the runtime's DEL would delete the task
 		return err
 	}
 	return m.inTurn(ctx, t.ID, n.StopTimeout+enginePatience, func(ctx context.Context, turn *turn) error {
-		return m.engine(n.Engine(), turn).Stop(ctx, n)
+		spareAll(n, false) // in case this process dies among the signals
+		if err := m.notes.Save(n); err != nil {
+			return err
+		}
+		spareAll(n, true)
+		if err := m.engine(n.Engine(), turn).Stop(ctx, n); err != nil {
+			return errors.Join(err, m.notes.Save(n))
+		}
+		return nil
 	})
 }
 
@@ -241,6 +252,8 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 	return patiently(ctx, enginePatience, func(ctx context.Context) error {
 		if err := m.saveWithNamespace(n); err != nil {
 			return err
+		} else if err := m.checkIDsFree(ctx, n); err != nil {
+			return errors.Join(err, m.removeNamespace(context.WithoutCancel(ctx), n), m.notes.Remove(n))
 		}
 		return engine.Import(ctx, n, p.Records, func() error { return m.notes.Save(n) })
 	})

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/transit"
+	"perch.example/perch/mover"
 )
 
 // containerd leaves networks to its client, which stays behind. So this file takes that client's part.
@@ -52,17 +54,12 @@ func (m *Mover) saveWithNamespace(n *transit.Note) error {
 		}
 	}
 	n.Namespace = filepath.Join(namespacesDir, n.Token)
-	if err := errors.Join(m.notes.Save(n), unpin(n.Namespace), os.MkdirAll(namespacesDir, 0o755), os.WriteFile(n.Namespace, nil, 0)); err != nil {
+	if err := m.notes.Save(n); err != nil {
+		return err
+	} else if err := pin(n.Namespace); err != nil {
 		return err
 	}
-	namespace, err := netns.Create()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(unix.Mount(netns.PathOf(namespace), n.Namespace, "", unix.MS_BIND, ""), namespace.Close()); err != nil {
-		return err
-	}
-	_, err = m.Machine.Attach(netns.Attachment{
+	_, err := m.Machine.Attach(netns.Attachment{
 		ID: n.Task, Copy: n.Token, LeastEpoch: n.Epoch, Namespace: n.Namespace, Device: n.Device, Network: n.Network, Container: n.Attached,
 	})
 	return err
@@ -81,6 +78,31 @@ func (m *Mover) removeNamespace(ctx context.Context, n *transit.Note) error {
 		return err
 	}
 	return unpin(n.Namespace)
+}
+
+// pin puts a new namespace at a path.
+func pin(path string) error {
+	if err := errors.Join(unpin(path), os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, nil, 0)); err != nil {
+		return err
+	}
+	namespace, err := netns.Create()
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Mount(netns.PathOf(namespace), path, "", unix.MS_BIND, ""), namespace.Close())
+}
+
+// repin replaces a namespace that a reboot has taken, with its task. The containers' records still name it.
+func repin(n *transit.Note) error {
+	var mounted unix.Statfs_t
+	if n.Current || unix.Statfs(n.Namespace, &mounted) == nil && mounted.Type == unix.NSFS_MAGIC {
+		return nil
+	} else if err := pin(n.Namespace); err != nil {
+		return err
+	}
+	return mover.Enter(n.Namespace, func() error { // as runc does in one that it makes
+		return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}})
+	})
 }
 
 func unpin(path string) error {

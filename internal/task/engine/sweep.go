@@ -122,6 +122,10 @@ func (m *Mover) advance(ctx context.Context, turn *turn, n *transit.Note) error 
 	case n.Stage == transit.Resident:
 		if runs, err := endOrphans(ctx, n); runs || err != nil {
 			return err
+		} else if later, err := wrapper.InNetworkAt(n.Namespace); len(later) > 0 || err != nil {
+			return err
+		} else if err := repin(n); err != nil {
+			return err
 		}
 	default:
 		task, err := m.Store.GetTask(ctx, n.Task)
@@ -144,6 +148,15 @@ func runsElsewhere(n *transit.Note, task client.Task) bool {
 }
 
 func (m *Mover) startAgain(ctx context.Context, engine Engine, n *transit.Note) error {
+	if anyToStart(n) {
+		if err := m.start(ctx, engine, n); err != nil {
+			return err
+		}
+	}
+	return errors.Join(m.allocate(n, n.Allocated), m.settle(ctx, engine, n))
+}
+
+func (m *Mover) start(ctx context.Context, engine Engine, n *transit.Note) error {
 	if err := m.saveWithNamespace(n); err != nil {
 		return err
 	}
@@ -152,11 +165,11 @@ func (m *Mover) startAgain(ctx context.Context, engine Engine, n *transit.Note) 
 			return err
 		}
 	}
-	return errors.Join(m.allocate(n, n.Allocated), m.settle(ctx, engine, n))
+	return nil
 }
 
 func (m *Mover) settle(ctx context.Context, engine Engine, n *transit.Note) error {
-	if err := engine.Settle(ctx, n); err != nil {
+	if err := errors.Join(m.startOwed(ctx, engine, n), engine.Settle(ctx, n)); err != nil {
 		return err
 	} else if n.Namespace == "" {
 		return m.notes.Remove(n)

@@ -85,6 +85,24 @@ func (all Cgroups) Join(pid int) (err error) {
 	return err
 }
 
+// Processes lists those that are in any of them. One that does not exist has none.
+func (all Cgroups) Processes() (pids []int, err error) {
+	for _, c := range all.Mounted() {
+		text, err := os.ReadFile(filepath.Join(c.Dir(), "cgroup.procs"))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for word := range strings.FieldsSeq(string(text)) {
+			pid, err := strconv.Atoi(word)
+			if err != nil {
+				return nil, err
+			}
+			pids = append(pids, pid)
+		}
+	}
+	return pids, nil
+}
+
 // Remove removes those that are empty.
 func (all Cgroups) Remove() {
 	for _, c := range all.Mounted() {

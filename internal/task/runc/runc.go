@@ -3,6 +3,7 @@ package runc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,9 +52,12 @@ func (r Runtime) Command(log string, args ...string) *exec.Cmd {
 	return exec.Command(r.Path, append(flags, args...)...)
 }
 
-// Detached returns a Command whose verb, with its flags, leaves a container running.
+// Detached returns a Command whose verb, with its flags, leaves a container behind.
 func (r Runtime) Detached(log, id, bundle, pidFile string, verb []string) *exec.Cmd {
-	return r.Command(log, slices.Concat(verb, []string{"--detach", "--bundle", bundle, "--pid-file", pidFile, "--", id})...)
+	if verb[0] != "create" { // which always detaches, and has no such flag
+		verb = append(slices.Clip(verb), "--detach")
+	}
+	return r.Command(log, slices.Concat(verb, []string{"--bundle", bundle, "--pid-file", pidFile, "--", id})...)
 }
 
 // A Complaint is a line of runc's log.
@@ -199,20 +203,25 @@ func Restoring(network string, f func() error) error {
 	})
 }
 
-// Signal signals a container if it runs, and waits up to grace for its end.
+// ErrNotRunning says that a container got no signal, since it had ended or was paused.
+var ErrNotRunning = errors.New("the container no longer runs")
+
+// Signal signals a container, and waits up to grace for its end. It fails only if it has sent nothing.
 func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace time.Duration) error {
 	state, err := r.Client().State(ctx, id)
 	if err != nil || state.Status != "running" {
-		return err
+		return cmp.Or(err, ErrNotRunning)
 	}
 	process, err := unix.PidfdOpen(state.Pid, 0)
 	if errors.Is(err, unix.ESRCH) {
-		return nil
+		return ErrNotRunning
 	} else if err != nil {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	defer func() { _ = unix.Close(process) }()
-	_ = unix.PidfdSendSignal(process, sig, nil, 0) // fails if it has just ended
+	if err := unix.PidfdSendSignal(process, sig, nil, 0); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotRunning, err)
+	}
 	for deadline, err := time.Now().Add(grace), error(unix.EINTR); errors.Is(err, unix.EINTR); {
 		_, err = unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, max(0, int(time.Until(deadline).Milliseconds())))
 	}

@@ -34,7 +34,7 @@ var Drafts = Notes{Disk: "/run/perch-runc/drafts", Memory: "/run/perch-runc/draf
 // Label has a note's token, on what a runtime keeps under a name that another could take.
 const Label = "perch.example/copy"
 
-const suffix, currentMark, stayingMark = ".json", ".current", ".staying"
+const suffix, currentMark, stayingMark, owedMark = ".json", ".current", ".staying", ".owed"
 
 // An Engine is a container runtime that keeps records, and calls runc.
 type Engine string
@@ -74,6 +74,8 @@ type Container struct {
 	Ref
 	// Pause says that it only holds a pod's namespaces. The target starts its own.
 	Pause bool `json:"pause,omitempty"`
+	// Spared says that the move has not stopped it. So an abort does not start it, even if it has ended.
+	Spared bool `json:"spared,omitempty"`
 	// Layer says that its root is the runtime's, and is removed with it.
 	Layer bool `json:"layer,omitempty"`
 	// Private and Volumes are destinations of mounts: the runtime's own files, and volumes that only this task has.
@@ -148,6 +150,21 @@ func (n *Note) Moving() bool {
 // Awaited reports whether the containers are being made for a move that will bring their processes.
 func (n *Note) Awaited() bool { return n.Stage == Arriving && n.Moving() }
 
+// Governs reports whether it is for the note to say if a container may start.
+func (n *Note) Governs(ref Ref) bool {
+	return n.Stage != Resident && slices.ContainsFunc(n.Containers, func(c Container) bool { return c.Ref == ref })
+}
+
+// Container returns the one with an id, which the note must have. It reads no other field of any.
+func (n *Note) Container(id string) *Container {
+	for i := range n.Containers {
+		if n.Containers[i].ID == id {
+			return &n.Containers[i]
+		}
+	}
+	panic("transit: the note has no container " + id)
+}
+
 // Path returns that of a note's file.
 func (d Notes) Path(n *Note) string { return filepath.Join(d.Disk, n.Token+suffix) }
 
@@ -164,11 +181,21 @@ func (d Notes) Admit(ref Ref) (*Note, error) {
 		return nil, fmt.Errorf("the container was stopped in mid-move, and may run elsewhere. "+
 			"If `perch task history %v` shows that it was lost on this host, delete %s to start it", n.Task, d.Path(n))
 	case n.Stage == Leaving:
-		return nil, fmt.Errorf("the container is moving, with task %v", n.Task)
+		unnoted := os.MkdirAll(filepath.Join(d.mark(n, owedMark), ref.ID), 0o700) // since a restart policy tries only once
+		return nil, errors.Join(fmt.Errorf("the container is moving, with task %v, and starts when that move ends", n.Task), unnoted)
 	default:
 		return n, nil
 	}
 }
+
+// Owed reports whether a container was refused a start while it was leaving.
+func (d Notes) Owed(n *Note, c Container) bool {
+	_, err := os.Stat(filepath.Join(d.mark(n, owedMark), c.ID))
+	return err == nil
+}
+
+// ClearOwed forgets those refusals.
+func (d Notes) ClearOwed(n *Note) error { return os.RemoveAll(d.mark(n, owedMark)) }
 
 // AdmitPod fails if nothing of a Kubernetes pod may start. It reports whether a move has just left the pod here.
 func (d Notes) AdmitPod(uid string) (stays bool, err error) {
@@ -219,7 +246,7 @@ func (d Notes) Remove(n *Note) error {
 	if err := errors.Join(os.RemoveAll(d.Path(n)), os.RemoveAll(d.Path(n)+".new")); err != nil {
 		return err
 	}
-	return errors.Join(d.commit(n), os.RemoveAll(d.mark(n, currentMark)))
+	return errors.Join(d.commit(n), d.ClearOwed(n), os.RemoveAll(d.mark(n, currentMark)))
 }
 
 func (d Notes) commit(n *Note) error {
@@ -276,7 +303,7 @@ func (d Notes) Get(token string) (*Note, error) {
 func (d Notes) Of(ref Ref) (*Note, error) {
 	notes, err := d.All()
 	for _, n := range notes {
-		if n.Stage != Resident && slices.ContainsFunc(n.Containers, func(c Container) bool { return c.Ref == ref }) {
+		if n.Governs(ref) {
 			return n, nil
 		}
 	}

@@ -145,6 +145,24 @@ func InNetwork(file *os.File) (found []*Record, err error) {
 	return found, err
 }
 
+// InNetworkAt is InNetwork for the namespace at a path, if there is one.
+func InNetworkAt(path string) ([]*Record, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return InNetwork(file)
+}
+
+// Exists reports whether the container has a stand-in, or runc has it.
+func (r *Record) Exists(ctx context.Context) bool {
+	_, err := r.Runtime.Client().State(context.WithoutCancel(ctx), r.ID)
+	return err == nil || r.StandIn() != 0
+}
+
 // Root returns the id that the container's first process has or had, or zero if it has yet to arrive.
 func (r *Record) Root() int {
 	path := r.PidFile

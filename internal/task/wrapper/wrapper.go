@@ -75,6 +75,8 @@ func (c call) run() (err error) {
 	switch c.verb {
 	case standInVerb:
 		return standIn(c.operand(0))
+	case retimedVerb:
+		return execRetimed(c.args[c.verbAt+1:])
 	case succeedVerb:
 		return nil
 	case holdVerb:
@@ -114,15 +116,18 @@ func (c call) run() (err error) {
 }
 
 func (c call) become(r *Record) error {
+	if c.verb == "exec" && r.Arrived {
+		if err := c.takeClocks(r); err != nil {
+			return fmt.Errorf("take the container's clocks: %w", err)
+		}
+	}
 	return unix.Exec(r.Runtime.Path, append([]string{r.Runtime.Path}, c.args...), os.Environ())
 }
 
 // create starts a container or its stand-in. known is the record of an earlier one with the id, if any.
 func (c call) create(r, known *Record) (err error) {
-	if known != nil {
-		if _, err := known.Runtime.Client().State(context.Background(), r.ID); err == nil || known.StandIn() != 0 {
-			return fmt.Errorf("a container with the id %s already exists", r.ID)
-		}
+	if known != nil && known.Exists(context.Background()) {
+		return fmt.Errorf("a container with the id %s already exists", r.ID)
 	}
 	if r.Bundle, err = filepath.Abs(cmp.Or(c.flags["bundle"], c.flags["b"])); err != nil {
 		return err
@@ -142,8 +147,8 @@ func (c call) create(r, known *Record) (err error) {
 	r.Engine, r.Namespace = EngineOf(config, r.Bundle)
 	if r.Pod = pod.MemberOf(config); r.Pod != nil {
 		r.Arrived, err = admitToPod(transit.Machine, pod.Machine, r.Pod)
-	} else {
-		r.Arrived, err = admit(transit.Machine, r.Ref)
+	} else if r.Arrived, err = admit(transit.Machine, r.Ref); err == nil {
+		err = admitToNetwork(transit.Machine, r.Ref, config)
 	}
 	if err != nil {
 		return err
@@ -177,6 +182,25 @@ func admit(notes transit.Notes, ref transit.Ref) (awaited bool, err error) {
 		return false, err
 	}
 	return n.Awaited() && !slices.ContainsFunc(n.Containers, func(c transit.Container) bool { return c.Ref == ref && c.Pause }), nil
+}
+
+// admitToNetwork fails if a container would join a task in mid-move, which would go on without it.
+func admitToNetwork(notes transit.Notes, ref transit.Ref, config *specs.Spec) error {
+	joined := runc.Namespace(config, specs.NetworkNamespace)
+	if joined == nil || joined.Path == "" || ref.Engine == "" {
+		return nil
+	}
+	all, err := notes.All()
+	if all = slices.DeleteFunc(all, func(n *transit.Note) bool { return !n.Moving() || n.Governs(ref) }); len(all) == 0 {
+		return err
+	}
+	members, err := InNetworkAt(joined.Path)
+	for _, n := range all {
+		if slices.ContainsFunc(members, func(r *Record) bool { return n.Governs(r.Ref) }) {
+			return fmt.Errorf("the container would join task %v, which is moving", n.Task)
+		}
+	}
+	return err
 }
 
 // bypassStandIn mends the configuration of a container that is to join a moved one's PID namespace. The runtime names

@@ -44,9 +44,10 @@ func connect(n *transit.Note, f func(*client.Client) error) error {
 	return connectIn(n.Containers[0].Namespace, f)
 }
 
+func address() string { return cmp.Or(os.Getenv("CONTAINERD_ADDRESS"), defaults.DefaultAddress) }
+
 func connectIn(namespace string, f func(*client.Client) error) error {
-	address := cmp.Or(os.Getenv("CONTAINERD_ADDRESS"), defaults.DefaultAddress)
-	c, err := client.New(address, client.WithDefaultNamespace(namespace))
+	c, err := client.New(address(), client.WithDefaultNamespace(namespace))
 	if err == nil {
 		err = errors.Join(f(c), c.Close())
 	}
@@ -105,7 +106,10 @@ func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fact
 			}
 			facts.Labels, facts.StopTimeout = append(facts.Labels, info.Labels), max(facts.StopTimeout, timeout)
 		}
-		return nil
+		if facts.Fleeting, err = fleeting(n); err != nil {
+			return err
+		}
+		return checkNoneLeft(ctx, c, n)
 	})
 	return facts, err
 }
@@ -164,8 +168,15 @@ func (Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
 	err := each(ctx, n, func(client.Container, map[string]string) error { return found })
 	if errors.Is(err, found) {
 		return true, nil
+	} else if err != nil || n.Stage != transit.Resident {
+		return false, err
 	}
-	return false, err
+	var later string
+	err = connect(n, func(c *client.Client) (err error) {
+		later, err = joiner(ctx, c, n.Namespace, nil)
+		return err
+	})
+	return later != "", err
 }
 
 // Remove implements engine.Engine.
@@ -207,7 +218,13 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 			return err
 		}
 		exited, err := task.Wait(lasting)
-		if err := cmp.Or(err, ignoreMissing(task.Kill(lasting, signal))); err != nil {
+		if err != nil {
+			return err
+		}
+		if err = task.Kill(lasting, signal); errdefs.IsNotFound(err) {
+			return runc.ErrNotRunning
+		}
+		if n.Container(c.ID()).Spared = false; err != nil { // which may have come after the signal
 			return err
 		}
 		overdue := time.AfterFunc(timeout, func() { _ = task.Kill(lasting, syscall.SIGKILL, client.WithKillAll) }) // it may have just ended
@@ -220,6 +237,9 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 	return each(ctx, n, func(c client.Container, labels map[string]string) error {
+		if n.Container(c.ID()).Spared {
+			return nil
+		}
 		if task, err := c.Task(ctx, nil); err == nil {
 			if status, err := task.Status(ctx); err != nil || status.Status == client.Running {
 				return err

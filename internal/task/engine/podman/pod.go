@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 )
 
@@ -20,6 +21,8 @@ type pod struct {
 	// Said is all that `podman pod inspect` prints.
 	Said  json.RawMessage
 	Infra container
+	// Sysctl is the infra container's, which neither inspection shows.
+	Sysctl map[string]string
 }
 
 type podSettings struct {
@@ -58,7 +61,14 @@ func (e Engine) inspectPod(ctx context.Context, name string) (s podSettings, sai
 
 func (e Engine) exportPod(ctx context.Context, infra container) (*pod, error) {
 	s, said, err := e.inspectPod(ctx, infra.Pod)
-	return &pod{ID: s.ID, Name: s.Name, Said: said, Infra: infra}, err
+	if err != nil {
+		return nil, err
+	}
+	config, err := runc.ReadConfig(infra.StaticDir)
+	if err != nil {
+		return nil, err
+	}
+	return &pod{ID: s.ID, Name: s.Name, Said: said, Infra: infra, Sysctl: config.Linux.Sysctl}, nil
 }
 
 func (p *pod) flags(n *transit.Note) ([]string, error) {
@@ -92,6 +102,9 @@ func (p *pod) flags(n *transit.Note) ([]string, error) {
 	add("dns-option", s.InfraConfig.DNSOption...)
 	add("add-host", s.InfraConfig.HostAdd...)
 	add("no-hosts", fmt.Sprint(s.InfraConfig.NoManageHosts))
+	for name, value := range p.Sysctl {
+		add("sysctl", `"`+name+"="+strings.ReplaceAll(value, `"`, `""`)+`"`) // the flag takes a line of CSV
+	}
 	if s.InfraConfig.NoManageResolvConf {
 		add("dns", "none")
 	}

@@ -92,6 +92,7 @@ type container struct {
 		StopSignal    any // a number before Podman 5
 		CreateCommand []string
 		Secrets       []struct{ Name string }
+		Healthcheck   healthcheck
 	}
 	HostConfig struct {
 		AutoRemove bool
@@ -308,6 +309,9 @@ func (e Engine) Settle(ctx context.Context, n *transit.Note) error {
 		if err == nil && slices.Contains(pids, fmt.Sprint(record.StandIn())) {
 			err = record.Mingle()
 		}
+		if err == nil {
+			err = e.scheduleHealthcheck(ctx, c.ID)
+		}
 		if err != nil {
 			return err
 		}
@@ -328,7 +332,7 @@ func (e Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
 // Remove implements engine.Engine.
 func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 	for _, id := range slices.Backward(ids(n)) {
-		if err := e.do(ctx, "rm", "--force", "--ignore", "--time", "0", id); err != nil {
+		if err := e.remove(ctx, id); err != nil {
 			return err
 		}
 	}
@@ -338,6 +342,10 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 		}
 	}
 	return e.removeVolumes(ctx, n)
+}
+
+func (e Engine) remove(ctx context.Context, container string) error {
+	return e.do(ctx, "rm", "--force", "--ignore", "--time", "0", container)
 }
 
 // Stop implements engine.Engine. It does without `podman stop`, which would wait for perch-runc's delete, and so for the move.
@@ -351,12 +359,12 @@ func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
 	}
 	var jobs errgroup.Group
 	for _, c := range members {
-		jobs.Go(func() error { return c.stop(context.WithoutCancel(ctx)) }) // once it has had its signal, it is of no more use
+		jobs.Go(func() error { return c.stop(context.WithoutCancel(ctx), n.Container(c.ID)) }) // once it has had its signal, it is of no more use
 	}
 	return jobs.Wait()
 }
 
-func (c container) stop(ctx context.Context) error {
+func (c container) stop(ctx context.Context, noted *transit.Container) error {
 	record, err := wrapper.Find(transit.Ref{Engine: transit.Podman, ID: c.ID})
 	if err != nil {
 		return err
@@ -368,10 +376,12 @@ func (c container) stop(ctx context.Context) error {
 	if err := record.Runtime.Signal(ctx, c.ID, first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
 		return err
 	}
+	noted.Spared = false
 	return record.Runtime.Delete(ctx, c.ID)
 }
 
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
-	return e.do(ctx, append([]string{"start"}, ids(n)...)...)
+	due := slices.DeleteFunc(ids(n), func(id string) bool { return n.Container(id).Spared })
+	return e.do(ctx, append([]string{"start"}, due...)...)
 }

@@ -126,7 +126,7 @@ func (e Engine) Prepare(ctx context.Context, n *transit.Note, text []byte) error
 	var checks errgroup.Group
 	expect := func(wanted bool, kind, name string) {
 		checks.Go(func() error {
-			switch found, err := e.has(ctx, kind, name); {
+			switch found, err := e.hasExactly(ctx, kind, name); {
 			case err != nil || found == wanted:
 				return err
 			case found:
@@ -157,6 +157,16 @@ func (e Engine) Prepare(ctx context.Context, n *transit.Note, text []byte) error
 		}
 	}
 	return err
+}
+
+// hasExactly is has, but takes no name for the beginning of an id.
+func (e Engine) hasExactly(ctx context.Context, kind, name string) (bool, error) {
+	const idLength = 64
+	if found, err := e.has(ctx, kind, name); !found || len(name) == idLength {
+		return found, err
+	}
+	names, err := e.Names(ctx, kind)
+	return slices.Contains(names, name), err
 }
 
 // fetch pulls an image by its digest if this machine lacks it, since its name may stand for a newer one by now.
@@ -208,7 +218,7 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 			return fmt.Errorf("create container %s: %w", c.Name, err)
 		}
 	}
-	return save()
+	return errors.Join(save(), e.useVolumesOnce(ctx, n, r))
 }
 
 // create makes one container, and starts its stand-in. What the note says of its files is then this machine's own word.

@@ -3,7 +3,9 @@ package podman
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -124,6 +126,27 @@ func (e Engine) createVolume(ctx context.Context, v volume, token string) error 
 	return e.do(ctx, append(args, v.Name)...)
 }
 
+// firstUser names the container of useVolumesOnce.
+func firstUser(n *transit.Note) string { return n.Token + "-volumes" }
+
+// useVolumesOnce has Podman set the new volumes' owners and modes before their files arrive. It does that at a volume's
+// first start, which a restore is not. So a container with no program fails to start with them.
+func (e Engine) useVolumesOnce(ctx context.Context, n *transit.Note, r records) error {
+	const cannotRun, notFound = 126, 127
+	if len(r.Volumes) == 0 || len(r.Images) == 0 {
+		return nil
+	}
+	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--user=0", "--entrypoint=/proc/perch-runc/none"}
+	for i, v := range r.Volumes {
+		args = append(args, fmt.Sprintf("--volume=%s:/perch-volume-%d", v.Name, i))
+	}
+	err := e.do(ctx, append(args, "--", r.Images[0].ID)...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && (exit.ExitCode() == notFound || exit.ExitCode() == cannotRun) {
+		err = nil
+	}
+	return errors.Join(err, e.remove(ctx, firstUser(n)))
+}
+
 // keepAnonymous returns a container's record with its anonymous volumes marked, since they have names by now.
 func keepAnonymous(dump map[string]json.RawMessage, volumes []volume) (_ []byte, err error) {
 	const key = "namedVolumes"
@@ -157,6 +180,8 @@ func labelFlags(labels map[string]string, token string) (flags []string) {
 func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
 	if len(n.Volumes) == 0 {
 		return nil
+	} else if err := e.remove(ctx, firstUser(n)); err != nil {
+		return err
 	}
 	others, err := e.others(ctx, n)
 	if err != nil {
@@ -171,6 +196,9 @@ func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
 			continue
 		}
 		v := found[0]
+		if v.Name != noted.Name { // which has gone, and Podman took for the beginning of another's
+			continue
+		}
 		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(others) != "" {
 			continue
 		}
