@@ -177,18 +177,3 @@ func (r *Receiver) checkAlone() error {
 	}
 	return nil
 }
-
-// newPlaceCheck returns a function that fails if another task has a region's path on this machine, as an arrival would.
-// It claims nothing. The path has no links.
-func newPlaceCheck(task Task) func(path string, region flags) error {
-	others := NewReceiver(task).users
-	return func(path string, region flags) error {
-		u, err := others()
-		if err != nil {
-			return err
-		} else if who := u.sharer(path, region); who != "" {
-			return taken(who, path)
-		}
-		return nil
-	}
-}

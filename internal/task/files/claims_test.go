@@ -71,7 +71,9 @@ func TestAProgramsVolumeIsItsOwnThoughEmpty(t *testing.T) {
 	} {
 		other.Declare(Volumes{volume})
 		refused(t, carry(t, a, b), want)
-		refused(t, newPlaceCheck(b.task)(volume+"/new", 0), "task neighbour uses")
+		dry := NewReceiver(b.task)
+		dry.mounts = readMounts
+		refused(t, dry.foresee(volume+"/new", new(pass).outline(new(region), nil)), "task neighbour uses")
 		if who, err := UsedByOthers(a.task.Machine, volume); who == "" {
 			t.Errorf("nobody uses %s (%v)", volume, err)
 		}

@@ -191,7 +191,7 @@ func TestASurveyTellsSizesAndWhatIsInTheWay(t *testing.T) {
 		a.enter()
 		survey, err := Look(t.Context(), a.task, 1024)
 		target.enter()
-		obstacles, targetErr := CheckTarget(target.task.Ledger, survey.Needs)
+		obstacles, targetErr := CheckTarget(target.task, survey.Needs)
 		must(t, err, targetErr)
 		if (want == "") != (len(obstacles) == 0) || want != "" && !strings.Contains(obstacles[0].Reason, want) {
 			t.Errorf("got %v, want %q", obstacles, want)

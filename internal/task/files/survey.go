@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,10 +32,23 @@ type claim struct {
 	inode   // of the directory that holds it, which outlasts a rename; with a refusal, its own
 	size    int64
 	refusal Obstacle
-	room    bool // it asks only for size bytes on the path's file system, and has the path's own inode
+	// room says that it asks for size bytes on the path's file system, and has the path's own inode. Its remedy is then
+	// an encoded outline, which 0.5 ignores.
+	room bool
 }
 
-// minRoomClaim keeps small regions from crowding other claims out of Needs.
+// weight puts first what is likeliest to be in the way. Hosts mostly have the same system.
+func (c claim) weight() int {
+	switch {
+	case !c.room:
+		return 1
+	case c.size == 0 && isSystems(c.path):
+		return 0
+	}
+	return 2
+}
+
+// minRoomClaim lets small regions move to a crowded disk.
 const minRoomClaim = 1 << 20
 
 // Look surveys a running task's files, and changes nothing. Needs gets as many claims as fit in maxNeeds bytes, the
@@ -58,7 +72,7 @@ func Look(ctx context.Context, task Task, maxNeeds int) (survey Survey, err erro
 		return survey, nil
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(len(b.refusal.Reason), len(a.refusal.Reason)), cmp.Compare(b.size, a.size))
+		return cmp.Or(cmp.Compare(len(b.refusal.Reason), len(a.refusal.Reason)), cmp.Compare(b.weight(), a.weight()), cmp.Compare(b.size, a.size))
 	})
 	boot, err := bootID()
 	survey.Needs = packed.AppendUints(nil, uint64(crc32.ChecksumIEEE([]byte(boot))))
@@ -104,17 +118,22 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 			claims = append(claims, claim{path: filepath.Join(r.given, n.rel), inode: dirs[dir].inode, size: n.size})
 		}
 	}
-	if !private && size >= minRoomClaim {
-		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), room: true})
+	if size < minRoomClaim {
+		size = 0
+	}
+	if outline := p.outline(r, names); !private && (size > 0 || outline != nil) {
+		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), refusal: Obstacle{Remedy: string(outline)}, room: true})
 	}
 	return claims, err
 }
 
 // CheckTarget returns what on this machine is certainly in the way of the task whose survey had those needs.
-func CheckTarget(ledger Ledger, needs []byte) (obstacles []*Obstacle, err error) {
+func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 	if len(needs) == 0 {
 		return nil, nil
 	}
+	ledger, receiver := task.Ledger, NewReceiver(task)
+	receiver.mounts = sync.OnceValues(readMounts)
 	record, err := ledger.read()
 	boot, bootErr := bootID()
 	r := packed.NewReader(needs)
@@ -131,6 +150,13 @@ func CheckTarget(ledger Ledger, needs []byte) (obstacles []*Obstacle, err error)
 		switch {
 		case r.Err() != nil, sameKernel && proved.inode == c.inode:
 		case c.room:
+			if c.refusal.Remedy != "" {
+				unfit := receiver.foresee(path, []byte(c.refusal.Remedy))
+				if o, is := errors.AsType[*Obstacle](unfit); is {
+					obstacles, unfit = append(obstacles, o), nil
+				}
+				err = errors.Join(err, unfit)
+			}
 			// Files that the task has left here would be replaced.
 			if free, err := headroom.Disk(c.path); err == nil && free < uint64(c.size) && len(record.left) == 0 {
 				obstacles = append(obstacles, obstacle("make room there", "%s needs %s, and its file system has %s free", c.path, humanize.IBytes(uint64(c.size)), humanize.IBytes(free)))

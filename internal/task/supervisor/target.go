@@ -25,7 +25,7 @@ func (*Mover) CheckTarget(_ context.Context, t mover.Task, needs []byte) (all []
 	if err != nil {
 		return nil, err
 	}
-	inTheWay, err := files.CheckTarget(ledger, needs)
+	inTheWay, err := files.CheckTarget(files.Task{Ledger: ledger, Machine: t.Dir, Name: t.ID.String()}, needs)
 	for _, o := range inTheWay {
 		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}
