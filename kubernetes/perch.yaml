@@ -299,7 +299,7 @@ spec:
       volumes: [{name: keys, secret: {secretName: perch-scheduler-keys, defaultMode: 0440}}]
       containers:
       - name: controller
-        image: localhost/perch:0.5
+        image: localhost/perch:0.6
         args: [controller]
         envFrom: [{configMapRef: {name: perch, optional: true}}]
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
@@ -355,7 +355,7 @@ spec:
       - {name: networks, configMap: {name: perch-networks}}
       containers:
       - name: agent
-        image: localhost/perch:0.5
+        image: localhost/perch:0.6
         args: [agent, --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
         readinessProbe: {httpGet: {path: /readyz, port: 7421}, periodSeconds: 2, timeoutSeconds: 5}
         env:
@@ -398,7 +398,7 @@ spec:
       volumes: [{name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}]
       containers:
       - name: services
-        image: localhost/perch:0.5
+        image: localhost/perch:0.6
         args: [services, --node=$(NODE)]
         env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
         envFrom: [{configMapRef: {name: perch, optional: true}}]
