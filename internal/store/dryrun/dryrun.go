@@ -215,6 +215,7 @@ func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (o
 	switch free, need := reply.Free.Minus(t.taken), f.assessment.AtTarget(cold); {
 	case t.silent:
 		return fmt.Sprintf("host %q does not answer", t.Name), "bring it back, or add a host", nil
+	case f.Kind != wire.NamespaceKind: // a check names no kind, so the target has answered for its mover
 	case reply.Assessment.Pinned() && (!cold || !reply.Assessment.Cold.Possible()):
 		return fmt.Sprintf("on host %q, %s", t.Name, reply.Assessment.Obstacle), reply.Assessment.Remedy, nil
 	case !free.Holds(need):

@@ -40,11 +40,11 @@ func (f fleet) ask(_ context.Context, host state.HostID, q wire.Check) (wire.Che
 
 func (f fleet) preview() *state.Preview {
 	host := func(id state.HostID) state.PreviewHost {
-		return state.PreviewHost{ID: id, Name: fmt.Sprint("h", id), Locator: addr.Locator(id), Kinds: []string{"k"}}
+		return state.PreviewHost{ID: id, Name: fmt.Sprint("h", id), Locator: addr.Locator(id), Kinds: []string{"echo", wire.NamespaceKind}}
 	}
 	p := &state.Preview{AllowCold: f.allowCold, Targets: []state.PreviewHost{host(3), host(2)}}
 	for i := range f.tasks {
-		p.Tasks = append(p.Tasks, state.PreviewTask{Step: state.Step{Task: addr.ID(i + 1), To: f.to}, Kind: "k", From: host(1)})
+		p.Tasks = append(p.Tasks, state.PreviewTask{Step: state.Step{Task: addr.ID(i + 1), To: f.to}, Kind: wire.NamespaceKind, From: host(1)})
 	}
 	return p
 }
@@ -97,5 +97,19 @@ func TestForecasts(t *testing.T) {
 				t.Errorf("%s: task %d is %q, want %q", name, i+1, got, c.want[i])
 			}
 		}
+	}
+}
+
+func TestAGoTaskNeedsNoMoverAtItsTarget(t *testing.T) {
+	p := fleet{tasks: make([]wire.Assessment, 2)}.preview()
+	p.Tasks[0].Kind = "echo"
+	all, err := Run(t.Context(), p, func(_ context.Context, _ state.HostID, q wire.Check) (reply wire.CheckReply, _ error) {
+		if q.AsTarget {
+			reply.Assessment.Obstacle = "it has no mover"
+		}
+		return reply, nil
+	})
+	if err != nil || all[0].Method != Live || all[1].Method != Blocked {
+		t.Errorf("the forecasts are %+v, with error %v", all, err)
 	}
 }
