@@ -125,7 +125,7 @@ func (l *Listener) giveBack() {
 // acquire creates the listener's task, or restarts a lost one.
 func (l *Listener) acquire(again addr.ID) (got addr.Mapping, err error) {
 	a, args := l.agent, []byte(l.token)
-	group := client.TaskGroup{Kind: wire.ProgramKind, Args: args, Host: a.cfg.Name, Tenant: a.cfg.Tenant}
+	group := client.TaskGroup{Kind: wire.ProgramKind, Args: args, Host: a.cfg.Name, Tenant: a.cfg.Tenant, Owner: wire.DialerOwner}
 	if l.accepts {
 		group.Owner = wire.ListenerOwner
 	}

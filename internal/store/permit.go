@@ -77,7 +77,9 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 	case *state.Delete:
 		return s.permitDelete(m, op.Tasks)
 	case *state.Restart:
-		listens := func(t state.OwnedTask) bool { return t.ID == op.Task.ID && m.Kind(t.ID) == wire.ProgramKind }
+		listens := func(t state.OwnedTask) bool {
+			return t.ID == op.Task.ID && m.Kind(t.ID) == wire.ProgramKind && t.Owner != wire.DialerOwner
+		}
 		if !slices.ContainsFunc(s.owned(m), listens) {
 			return s.deny("the listener of task %v", op.Task.ID)
 		}

@@ -11,11 +11,12 @@ const (
 )
 
 // A task of ProgramKind stands for a program that dials or listens. Its argument is ProgramToken and a secret of that
-// program's, so nobody else can start it. A listener's has ListenerOwner, which is no container's.
+// program's, so nobody else can start it. It has ListenerOwner or DialerOwner, which are no container's.
 const (
 	ProgramKind   = "program"
 	ProgramToken  = "token:"
 	ListenerOwner = 1
+	DialerOwner   = 2
 )
 
 // MostPinned returns how many tasks of a pinned kind one host may have, or 0 for any other kind.

@@ -222,7 +222,11 @@ func (m *Machine) gone(h *Host) uint32 {
 			t, _ := m.feed.Table().Get(id)
 			if slices.Contains(pinned, id) {
 				m.deleteTask(t)
-			} else if _, moving := m.feed.Move(id); !moving && !m.passOn(t, 0) {
+			} else if _, moving := m.feed.Move(id); moving || m.passOn(t, 0) {
+				continue
+			} else if m.dials(h, t) {
+				m.deleteTask(t)
+			} else {
 				m.lostOn(h, lose(t))
 			}
 		}

@@ -50,6 +50,11 @@ func (m *Machine) ownerships(h *Host) []ownership {
 	})
 }
 
+// dials reports whether a task only stands for a program's dials. Nobody can bring that back, so it is deleted and not lost.
+func (m *Machine) dials(h *Host, t addr.Mapping) bool {
+	return m.edition >= edition4 && m.Kind(t.ID) == wire.ProgramKind && slices.Contains(h.owned, ownership{Ref{t.ID, t.Version}, wire.DialerOwner})
+}
+
 func (m *Machine) own(h *Host, t addr.Mapping, owner uint64) {
 	m.edit(h, func() { h.owned = append(m.ownerships(h), ownership{Ref{t.ID, t.Version}, owner}) })
 }
@@ -63,6 +68,12 @@ func (m *Machine) keepOwners(h *Host, lose func()) {
 	for i, o := range owned {
 		t, _ := m.feed.Table().Get(o.ID)
 		owned[i].Version = t.Version
+	}
+	if m.edition >= edition4 {
+		owned = slices.DeleteFunc(owned, func(o ownership) bool {
+			_, status := m.feed.Table().Get(o.ID)
+			return status == table.Deleted
+		})
 	}
 	m.edit(h, func() { h.owned = owned })
 }

@@ -381,9 +381,13 @@ func (op *Failed) apply(m *Machine, _ request) Outcome {
 	}
 	defer m.because(Why{Cause: TaskFailed, Detail: TaskFailed.explain(h, nil)})()
 	t, _ := m.feed.Table().Get(op.Task)
-	m.keepOwners(h, func() { t = m.lose(t) })
-	m.stop(h, t)
-	m.lostOn(h, t)
+	if m.dials(h, t) {
+		m.stop(h, m.deleteTask(t))
+	} else {
+		m.keepOwners(h, func() { t = m.lose(t) })
+		m.stop(h, t)
+		m.lostOn(h, t)
+	}
 	m.noteEmpty(h)
 	return Outcome{Status: Committed}
 }
