@@ -33,8 +33,8 @@ A program is loaded under ptrace and held before its first instruction, at both 
 At first the packets were cut before the stop signal, as in a live move. A server that flushes to a database as it stops would have lost that data, so they now pass until it has ended.
 After an abort the source destroys the closed connections, or a server without `SO_REUSEADDR` could not have its port.
 
-A deadline assumes 50 MiB/s for files. The first script for it used a link of 1 Mbit/s and missed the deadline, since a cold move needs the files too. Two guesses at which files were wrong
-(the interpreter; then the directory that it wrote in). They were its working directory, 56 MiB, and after that 2.6 MiB a task. The script now makes memory the obstacle. Measuring the link is still to do.
+A deadline at first assumed 50 MiB/s for files. The first script for it used a link of 1 Mbit/s and missed the deadline, since a cold move needs the files too. Two guesses at which files were wrong
+(the interpreter; then the directory that it wrote in). They were its working directory, 56 MiB, and after that 2.6 MiB a task. The script now makes memory the obstacle. The link [is now measured](bugs/deadline-assumed-a-fast-link.md).
 
 ## Turns at the target
 

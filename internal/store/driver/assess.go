@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math"
 	"time"
 
 	"perch.example/perch/addr"
@@ -17,7 +18,7 @@ const (
 	assessmentLife = 5 * time.Second
 
 	// Under a deadline, a cold move is allowed the task's stop timeout, the time for its host's files at coldRate bytes
-	// a second, and coldSlack to start the task and call the host safe.
+	// a second or its link's lower speed, and coldSlack to start the task and call the host safe.
 	coldRate  = 50 << 20
 	coldSlack = 5 * time.Second
 )
@@ -135,7 +136,34 @@ func (r *drainer) timeLeft(now time.Time) time.Duration {
 }
 
 func (r *drainer) outOfTime(now time.Time, s *source, a *assessed) bool {
-	return r.drain.Deadline > 0 && a.Cold.Possible() && r.timeLeft(now) <= a.StopTimeout+s.copyTime+coldSlack
+	left, cold := r.timeLeft(now), a.StopTimeout+s.copyTime
+	if r.drain.Deadline == 0 || !a.Cold.Possible() || left > cold+coldSlack {
+		return false
+	}
+	// A cold move sends the files again, so on a slow link live moves that are far enough along do better.
+	return a.hurried || s.liveTime == 0 || s.liveTime > s.copyTime
+}
+
+// timeCopies works out how long a host's tasks would take to send.
+func (r *drainer) timeCopies(now time.Time, s *source, tasks []addr.ID) {
+	room := r.roomOf(s.host)
+	var files, live float64
+	for _, task := range tasks {
+		files, live = files+float64(r.known(task).Size.Disk), live+float64(r.copyOf(room, task).Left)
+	}
+	rate := float64(coldRate)
+	if measured, ok := room.speed.rate(); ok {
+		rate = min(rate, measured)
+	}
+	if share := r.bandwidth(now, s.host); share > 0 {
+		rate = min(rate, float64(share))
+	}
+	timeFor := func(bytes float64) time.Duration {
+		return time.Duration(min(bytes/rate*float64(time.Second), math.MaxInt64/2))
+	}
+	if s.copyTime, s.liveTime = timeFor(files), 0; rate < coldRate && room.speed.flows(now) {
+		s.liveTime = max(timeFor(live), 1)
+	}
 }
 
 // keepDeadline has each task go cold when only the time for that is left, and takes back its live move.
@@ -147,14 +175,14 @@ func (r *drainer) keepDeadline(now time.Time) {
 		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.Hurried) {
 			continue
 		}
-		tasks, files := r.m.TasksOn(s.host), wire.Resources{}
+		tasks := r.m.TasksOn(s.host)
 		for _, task := range tasks {
 			if r.assessed[task] == nil { // as when an earlier leader began its move
 				r.assessment(task, s.host)
 			}
-			files = files.Plus(r.known(task).Size)
 		}
-		s.copyTime, s.Hurried = time.Duration(files.Disk/coldRate)*time.Second, false
+		r.timeCopies(now, s, tasks)
+		s.Hurried = false
 		for _, task := range tasks {
 			if a := r.known(task); r.outOfTime(now, s, a) {
 				r.hurry(s, task, a)

@@ -51,6 +51,7 @@ type hostCopies struct {
 	sent   uint64
 	sentAt time.Time
 	copies []wire.Copy
+	speed  speed
 }
 
 // hearCopies takes a host's report, of which room has the last.
@@ -61,6 +62,7 @@ func (l *leader) hearCopies(now time.Time, h *state.Host, room *hostRoom, m *wir
 	if r := l.drains[h.MovedBy()]; r != nil && m.Sent > room.sent {
 		r.count(now, m.Sent-room.sent, min(now.Sub(room.sentAt), time.Second))
 	}
+	room.speed.hear(now, m)
 	room.sent, room.sentAt, room.copies = m.Sent, now, append(room.copies[:0], m.Copies...)
 }
 
@@ -92,10 +94,7 @@ func (r *drainer) findProgress(now time.Time) DrainProgress {
 			continue
 		}
 		for _, task := range r.m.TasksOn(s.host) {
-			c := wire.Copy{Left: r.known(task).Size.Bytes()}
-			if mv := r.m.MoveOf(task); mv != nil {
-				c = room.copyOf(mv.ID, c)
-			}
+			c := r.copyOf(room, task)
 			if p.Left += c.Left; c.Sent > 0 && len(p.Copies) < listedCopies {
 				p.Copies = append(p.Copies, Copy{c, task, s.host.Name})
 			}
@@ -107,13 +106,14 @@ func (r *drainer) findProgress(now time.Time) DrainProgress {
 	return p
 }
 
-func (room *hostRoom) copyOf(move addr.Revision, unheard wire.Copy) wire.Copy {
+func (r *drainer) copyOf(room *hostRoom, task addr.ID) wire.Copy {
+	mv := r.m.MoveOf(task)
 	for _, c := range room.copies {
-		if c.Move == move {
+		if mv != nil && c.Move == mv.ID {
 			return c
 		}
 	}
-	return unheard
+	return wire.Copy{Left: r.known(task).Size.Bytes()}
 }
 
 // bandwidth returns a host's part of its drain's cap, in bytes a second. The hosts that have moves open get equal parts.

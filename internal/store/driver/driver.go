@@ -70,6 +70,7 @@ type Driver struct {
 	prober      presence.Prober
 	relay       presence.Relay
 	absence     absence
+	standstill  standstill
 	upgrading   bool      // the state has lacked an id, and no router has since been heard with the one that it took
 	fleetMissed int       // the prober's rounds since a router or a host answered
 	beat        time.Time // when the routers are next told
@@ -129,6 +130,7 @@ func New(now time.Time, cfg Config) *Driver {
 
 // SetState must be given every change of the replica's state.
 func (d *Driver) SetState(now time.Time, s replica.State) {
+	d.watchClock(now)
 	old := d.state
 	d.state = s
 	if l := d.leader; l != nil && (!s.Leading || s.Term != old.Term) {
@@ -193,7 +195,7 @@ func (d *Driver) lead(now time.Time) {
 	}
 	for _, drain := range d.m.Drains() {
 		if !drain.Ended {
-			l.startDrain(now, drain, inheritedLinger)
+			l.startDrain(now, drain, inheritedLinger).chargeOutage(now)
 		}
 	}
 }
@@ -269,6 +271,7 @@ func (d *Driver) account(q *wire.Query) *wire.Account {
 // Tick implements wire.Node.
 func (d *Driver) Tick(now time.Time) {
 	d.now = now
+	d.watchClock(now)
 	d.settle(now)
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {

@@ -58,6 +58,7 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 		return
 	}
 	l.room[h.ID] = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), free: m.Free, hostCopies: hostCopies{sent: m.Sent, sentAt: now}}
+	l.hearCopies(now, h, l.room[h.ID], m)
 	if r := l.drains[h.MovedBy()]; r != nil { // a task that was left as unmovable may now turn out to move cold
 		r.replan(now, l.m.TasksOn(h))
 	}

@@ -77,6 +77,10 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	case CheckpointFailed, Obstacle:
 		t.Checkpoints++
 	case TargetSlow, PrepareFailed, RestoreFailed:
+		// One such failure steers the task to other hosts. More must not bar this one, and cost no freeze.
+		if e.Cause == PrepareFailed && slices.Contains(t.FailedAt, mv.To) && m.arrivesBehindAnother(mv) {
+			return
+		}
 		t.FailedAt = append(slices.Clip(t.FailedAt), mv.To)
 	default:
 		return
@@ -90,6 +94,12 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	if t.Unmovable {
 		m.addEvent(d, m.Host(mv.From), Event{Type: TaskUnmovable, Cause: e.Cause, Detail: e.Detail, Task: mv.Task})
 	}
+}
+
+// arrivesBehindAnother reports whether an earlier move to the same host is open, and so may hold what this one needs
+// there, such as a file's path. The earliest move's failure always counts, so a drain still gives up on a broken host.
+func (m *Machine) arrivesBehindAnother(mv *Move) bool {
+	return m.edition >= edition4 && slices.ContainsFunc(m.Host(mv.To).moves, func(other *Move) bool { return other.To == mv.To && other.ID < mv.ID })
 }
 
 // Target returns where a drain would move a task now, or nil and a refusal.

@@ -1,0 +1,98 @@
+package driver
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+func TestADeadlineRunsOnWithoutALeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts   bool
+		skew, left time.Duration
+	}{
+		"a follower leads":                       {false, 0, 50 * time.Second},
+		"one whose clock is ahead":               {false, time.Hour, 50 * time.Second},
+		"a restarted replica leads":              {true, 0, 50 * time.Second},
+		"a restarted one whose clock is ahead":   {true, time.Hour, 30 * time.Second},
+		"a restarted one whose clock is lagging": {true, -time.Hour, time.Minute},
+	} {
+		r := newRig(t, 2, 1)
+		r.create(1, "h0")
+		asked := r.ask(&state.StartDrain{Selection: hosts("h0"), Paused: true, Deadline: time.Minute})
+		r.await(asked, state.Open)
+		r.now = r.now.Add(c.skew)
+		r.Driver = New(r.now, Config{Machine: r.m, Log: r, Sender: r, Rand: r.rng})
+		if !c.restarts {
+			r.SetState(r.now, replica.State{Serving: true, Leader: 7, Term: r.term})
+			r.m.Apply(0, state.NewBatchAt(r.m.Version(), r.now.Add(-c.skew), ms))
+			r.Tick(r.now)
+		}
+		uncommitted := state.NewBatchAt(r.m.Version(), r.now.Add(-c.skew), ms)
+		r.SetState(r.now, replica.State{Serving: !c.restarts, Term: r.term})
+		r.now = r.now.Add(10 * time.Second)
+		r.m.Apply(0, uncommitted)
+		for range 2 { // the second leader must not count it again
+			r.elect()
+			r.run(10 * ms)
+			if left := r.leader.drains[r.m.Drain(asked.cmd.Key())].timeLeft(r.now); (left - c.left).Abs() > 100*ms {
+				t.Errorf("%s: %v is left, want %v", name, left, c.left)
+			}
+		}
+	}
+}
+
+func TestADeadlineAllowsForASlowLink(t *testing.T) {
+	const rate = 5 << 20
+	for name, c := range map[string]struct {
+		memory           uint64
+		deadline, coldAt time.Duration // the files take 20 s
+	}{
+		"only a cold move ends in time":  {1 << 30, 40 * time.Second, 14 * time.Second},
+		"the live move ends in time":     {10 << 20, 30 * time.Second, 0},
+		"a cold move would end later on": {1 << 20, 15 * time.Second, 0},
+	} {
+		r := newRig(t, 2, 1)
+		r.freeze = time.Hour
+		task, h, size := r.create(1, "h0"), r.hosts[0], wire.Resources{Memory: c.memory, Disk: 100 << 20}
+		d := r.drain(state.StartDrain{Deadline: c.deadline})
+		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
+		a := &assessed{Assessment: wire.Assessment{Size: size, Cold: wire.ColdIfAsked, StopTimeout: time.Second}, at: r.now}
+		room := wire.Room{Incarnation: h.incarnation, Kind: []byte(kind)}
+		r.hearRoomOf(h, room)
+		r.leader.drains[r.m.Drain(d.key)].assessed[task] = a
+		var coldAt time.Duration
+		for began, move := r.now, r.m.MoveOf(task).ID; room.Sent < size.Bytes() && coldAt == 0; room.Sent += rate / 4 {
+			room.Copies = []wire.Copy{{Move: move, Sent: room.Sent, Left: size.Bytes() - room.Sent}}
+			r.hearRoomOf(h, room)
+			if r.run(time.Second / 4); a.hurried {
+				coldAt = r.now.Sub(began)
+			}
+		}
+		if (coldAt - c.coldAt).Abs() > time.Second {
+			t.Errorf("%s: the task went cold after %v, want %v", name, coldAt, c.coldAt)
+		}
+	}
+}
+
+func (r *rig) hearRoomOf(h *fakeHost, room wire.Room) { r.Receive(r.now, h.locator, &room) }
+
+func TestATargetThatIsBusyWithAnotherArrivalIsNotBarred(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.hosts[1].slowBy = 30 * time.Second
+	r.create(2, "h0")
+	var first addr.ID
+	r.spoil = func(task addr.ID, _ *fakeHost) wire.Cause {
+		if first == 0 {
+			first = task
+		} else if r.m.MoveOf(first) != nil {
+			return wire.CausePrepareFailed
+		}
+		return 0
+	}
+	r.drain(state.StartDrain{}).finish(2)
+}
