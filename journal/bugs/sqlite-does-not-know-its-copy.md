@@ -11,6 +11,11 @@ connections by the pair. POSIX locks do not keep one process's connections apart
 **Fix, of the loss alone.** `checkNoDatabase` refuses a live move while a database is open, before the freeze and again in it. The task can move cold. A target checks too if the source is of 0.5.
 A database is known by its header, by SQLite's lock on its shared range, or, while it is empty, by the flags with which SQLite opens it. One that is open only for reading, and cannot be written, passes.
 
+**The first version guessed too freely,** as an independent test of the fix found. Python's empty temporary files have SQLite's flags, so `--allow-cold` restarted a program that had one, and a download of a backup was refused
+for its header. An exception for `/dev/shm`, made for `shm_open`, let a new database there lose a row. The exception is gone, and a file that has no lock of SQLite's now counts only if the process's code has SQLite in it.
+Such a process is still refused for an empty temporary file. The scripts are `temporary-file-makes-a-drain-restart-a-program`, `empty-temporary-file-is-taken-for-a-database`,
+`download-of-a-database-is-taken-for-sqlite` and `new-database-in-shm-loses-commits`.
+
 **Still open, as `sqlite-moves-only-cold`.** The manual promises that SQLite moves. The refusal also stops a program that has one connection in WAL mode and never opens another, which used to move without harm:
 nothing tells us what a program will open next. So `container-rack`, which has ten such containers, no longer finishes its drain.
 An encrypted database that holds no lock is not recognised. By the cause above it would turn read-only, and lose nothing; that was not run.

@@ -1,10 +1,12 @@
 package criu
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +21,10 @@ const (
 	databaseHeader = "SQLite format 3\x00"
 	// databaseUnit divides the size of every database.
 	databaseUnit = 512
+	// asSQLite are the flags with which it opens one. A reader lacks the first, and a version before 3.31 the second.
+	asSQLite = unix.O_RDWR | unix.O_NOFOLLOW
+	// sqliteMessage is in every build.
+	sqliteMessage = "database disk image is malformed"
 )
 
 // databaseLock matches, in fdinfo, a lock that ends where SQLite's shared range does.
@@ -57,13 +63,62 @@ func (d descriptor) isDatabase(fd int) (bool, error) {
 	switch {
 	case err != nil || databaseLock.Match(info):
 		return true, err
-	case file.Size == 0: // shm_open and lock files have the same flags
-		const asSQLite = unix.O_RDWR | unix.O_NOFOLLOW
-		return flags&asSQLite == asSQLite && !strings.Contains(string(info), "\nlock:") && !strings.HasPrefix(d.name, "/dev/shm/"), nil
-	case file.Blocks == 0: // as the kernel's own files have, which a read may change
+	case flags&asSQLite == 0:
+		return false, nil
+	case file.Size == 0 && flags&asSQLite == asSQLite && !strings.Contains(string(info), "\nlock:"):
+		return hasSQLite(d.pid)
+	case file.Size == 0 || file.Blocks == 0: // as the kernel's own files have, which a read may change
 		return false, nil
 	}
 	header := make([]byte, len(databaseHeader))
-	_, err = unix.Pread(fd, header, 0)
-	return string(header) == databaseHeader, os.NewSyscallError("pread", err)
+	if _, err = unix.Pread(fd, header, 0); string(header) != databaseHeader {
+		return false, os.NewSyscallError("pread", err)
+	}
+	return hasSQLite(d.pid)
+}
+
+// searched says whether each file of code has SQLite, so that the freeze need not read it again.
+var searched sync.Map
+
+// hasSQLite reports whether a process's code does, which may be linked statically.
+func hasSQLite(pid int) (bool, error) {
+	maps, err := readProc(procPath(pid, "maps"))
+	for line := range strings.Lines(string(maps)) {
+		var start, end uint64
+		var access string
+		if _, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); access != "r-xp" || !strings.Contains(line, "/") {
+			continue
+		}
+		if has, err := searchCode(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end))); has || err != nil && !gone(err) {
+			return has, err
+		}
+	}
+	return false, err
+}
+
+func searchCode(path string) (bool, error) {
+	var file unix.Stat_t
+	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
+		return false, os.NewSyscallError("stat", err)
+	}
+	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
+	if has, known := searched.Load(version); known {
+		return has.(bool), nil
+	}
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false, os.NewSyscallError("open", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	const step = 1 << 20
+	has, piece := false, make([]byte, step+len(sqliteMessage))
+	for at := int64(0); at < file.Size && !has; at += step {
+		n, err := unix.Pread(fd, piece, at)
+		if err != nil {
+			return false, os.NewSyscallError("pread", err)
+		}
+		has = bytes.Contains(piece[:n], []byte(sqliteMessage))
+	}
+	searched.Store(version, has)
+	return has, nil
 }

@@ -17,7 +17,7 @@ func python(t *testing.T, code string) Tree {
 	if _, err := exec.LookPath("python3"); err != nil || os.Geteuid() != 0 {
 		t.Skip("it needs root and python3")
 	}
-	cmd := exec.Command("python3", "-uc", "import ctypes, fcntl, mmap, os, sqlite3\n"+code+"\nprint(); input()")
+	cmd := exec.Command("python3", "-uc", "import ctypes, fcntl, mmap, os\n"+code+"\nprint(); input()")
 	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = t.TempDir(), os.Stderr, &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWIPC}
 	must(cmd.StdinPipe())
 	out := must(cmd.StdoutPipe())
