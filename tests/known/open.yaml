@@ -124,11 +124,6 @@ bugs:
     text: >-
       After a move, `tail -F` takes its log for a new one when that is next touched, and ships every line again.
     scripts: [move-makes-tail-repeat-a-log]
-  - name: dry-run-blocks-go-tasks-for-want-of-a-mover
-    kind: wrong answer
-    text: >-
-      A dry run calls a Go task blocked and exits 1, if the target has `--namespaces` and no mover. The drain moves it.
-    scripts: [dry-run-blocks-go-tasks-for-want-of-a-mover]
   - name: criu-move-changes-a-socket-pairs-peer
     kind: wrong answer
     text: >-
@@ -257,16 +252,6 @@ bugs:
     text: >-
       After its new host reboots, `ctr task start` of a moved container fails, since its record names a namespace that is gone. One that never moved starts.
     scripts: [moved-containerd-container-never-starts-after-a-reboot]
-  - name: deadline-stands-still-without-a-leader
-    kind: other promise
-    text: >-
-      The store lacks a majority from second 2 to 12 of a drain with `--deadline 20s`. The host is empty after 26 s, of which the drain counts 15.
-    scripts: [deadline-stands-still-without-a-leader]
-  - name: crashed-dialer-leaves-a-lost-task
-    kind: other promise
-    text: >-
-      Each crash of a Go program that has called `Agent.Dial` leaves a lost task, so `perch status` exits 1 until an operator deletes it. This was a lead of review/record.md.
-    scripts: [crashed-dialer-leaves-a-lost-task]
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-
