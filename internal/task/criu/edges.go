@@ -114,5 +114,28 @@ func (d descriptor) takeEvents(most int) ([]unix.EpollEvent, error) {
 		events = events[:max(n, 0)]
 		return os.NewSyscallError("epoll_wait", err)
 	})
-	return events, err
+	calls, unread := d.pollSignals()
+	if err := cmp.Or(err, unread); err != nil || calls == nil {
+		return events, err
+	}
+	return events, trace.Batch(d.pid, calls)
+}
+
+// pollSignals returns the calls with which a process polls a set's signalfds again. One is ready only for the process that
+// has the signal, so another's wait takes it off the ready list, in a nested set too.
+func (d descriptor) pollSignals() (calls []trace.Call, err error) {
+	_, watches, err := d.readWatches()
+	for _, w := range watches {
+		member := descriptor{pid: d.pid, number: int(w.number)}
+		member.name, _ = os.Readlink(member.link()) // a watch can outlast its number
+		if member.name != epollName && member.name != "anon_inode:[signalfd]" || w.isSpent() || !d.watches(member, w.inode) {
+			continue
+		} else if member.name == epollName {
+			nested, unread := member.pollSignals()
+			calls, err = append(calls, nested...), cmp.Or(err, unread)
+		} else {
+			calls = append(calls, w.renewal(d.number)...)
+		}
+	}
+	return calls, err
 }

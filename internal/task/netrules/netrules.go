@@ -20,7 +20,7 @@ type Rules struct {
 	Device      int       `json:"device"` // the index of the task's
 	MTUs        [2]int    `json:"mtus"`   // of loopback and that device
 	Routing     []message `json:"routing,omitempty"`
-	Tables      []message `json:"tables,omitempty"` // address labels and proxy neighbours
+	Tables      []message `json:"tables,omitzero"` // address labels and proxy neighbours; nil from 0.5
 	Firewall    []message `json:"firewall,omitempty"`
 	Connections []message `json:"connections,omitempty"`
 }

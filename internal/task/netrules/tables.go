@@ -16,6 +16,7 @@ func (m message) index() int { return int(binary.NativeEndian.Uint32(m.Header[at
 
 // readTables returns those two.
 func readTables(device int) (all []message, err error) {
+	all = []message{}
 	labels := message{Type: unix.RTM_GETADDRLABEL, Header: make([]byte, unix.SizeofNdMsg)}
 	proxies := message{Type: unix.RTM_GETNEIGH, Header: make([]byte, unix.SizeofNdMsg)}
 	labels.Header[0], proxies.Header[atNeighbourFlags] = unix.AF_INET6, unix.NTF_PROXY
@@ -38,6 +39,9 @@ func readTables(device int) (all []message, err error) {
 }
 
 func applyTables(all []message, oldDevice, device int) error {
+	if all == nil { // the source has not said
+		return nil
+	}
 	all = slices.Clone(all)
 	for i, m := range all {
 		if len(m.Header) != unix.SizeofNdMsg {
