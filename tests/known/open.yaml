@@ -13,51 +13,11 @@ bugs:
     text: >-
       A program has only looked a file up, in an undeclared directory. After a move it reads the target's file of that name.
     scripts: [undeclared-directory-stays-behind]
-  - name: podman-move-kills-a-late-sidecar
-    kind: lost data
-    text: >-
-      A sidecar, or with POD=1 a pod's new container, starts while files are copied ahead. The move commits without it, and it is killed on the source. Without a pod, the moved container also stays listed there.
-    scripts: [podman-move-kills-a-late-sidecar]
-  - name: containerd-delete-cuts-off-a-later-container
-    kind: lost data
-    text: >-
-      After a move, a successor is started in the task's namespace and the old container is deleted. The task is deleted under the successor, which is cut off for good.
-    scripts: [containerd-delete-cuts-off-a-later-container]
-  - name: podman-cold-move-to-a-smaller-host-loses-the-task
-    kind: lost data
-    text: >-
-      A container whose `--cpuset-cpus` the target lacks is moved cold. It is stopped, cannot start, and its task is lost, though the source keeps a checkpoint. A live move aborts harmlessly.
-    scripts: [podman-cold-move-to-a-smaller-host-loses-the-task]
-  - name: runc-cold-move-onto-a-namesake-loses-the-task
-    kind: lost data
-    text: >-
-      A runc container is moved cold to a host whose runc has that id. Its task is lost, though the source keeps a checkpoint. A live move aborts harmlessly.
-    scripts: [runc-cold-move-onto-a-namesake-loses-the-task]
-  - name: podman-move-drops-the-hosts-system-v
-    kind: lost data
-    text: >-
-      A container with `--ipc host` makes a System V segment and a semaphore. The live move commits, and both are gone.
-    scripts: [podman-move-drops-the-hosts-system-v]
-  - name: move-splits-a-deleted-file-that-two-containers-share
-    kind: lost data
-    text: >-
-      Two containers of a pod hold one unlinked file of `/dev/shm`. After the move each has its own, and one's writes never reach the other. Some tries abort first.
-    scripts: [move-splits-a-deleted-file-that-two-containers-share]
   - name: programs-of-0-4-move-without-their-files
     kind: lost data
     text: >-
       After a finished upgrade, a drain moves a program that 0.4 started. The dry run and the drain exit 0, and the program then lacks the row that it had synced to its file.
     scripts: [programs-of-0-4-move-without-their-files]
-  - name: containerd-cold-abort-loses-an-rm-container
-    kind: lost data
-    text: >-
-      A container under `ctr run --rm` is moved cold and the move aborts. Its client deletes it, so neither host has the container or its layer, and the task is deleted.
-    scripts: [containerd-cold-abort-loses-an-rm-container]
-  - name: containerd-abort-kills-a-namesake
-    kind: lost data
-    text: >-
-      While the target pulls the image, another container of the same id is started there. The move aborts, and its clearing up kills that unrelated container.
-    scripts: [containerd-abort-kills-a-namesake]
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
@@ -79,36 +39,6 @@ bugs:
     text: >-
       Of a container's 33 MiB in a tmpfs, the 32 written during the copy no longer count against it.
     scripts: [tmpfs-filled-in-mid-move-escapes-the-limit]
-  - name: containerd-cold-move-repeats-a-finished-job
-    kind: wrong answer
-    text: >-
-      A job does its work and exits 0 while a cold move copies its files ahead. The move commits, and the job runs again on the target.
-    scripts: [containerd-cold-move-repeats-a-finished-job]
-  - name: podman-cold-move-repeats-a-finished-job
-    kind: wrong answer
-    text: >-
-      The same under Podman: the move aborts, and the abort runs the finished job again on the source.
-    scripts: [podman-cold-move-repeats-a-finished-job]
-  - name: runc-cold-move-repeats-a-finished-job
-    kind: wrong answer
-    text: >-
-      The same under runc alone: the move commits, and the job runs again on the target.
-    scripts: [runc-cold-move-repeats-a-finished-job]
-  - name: podman-restart-resets-a-moved-volumes-owner
-    kind: wrong answer
-    text: >-
-      A volume belongs to 999:999 with the mode 700. At the first `podman restart` after a move it becomes 0:0 and 755.
-    scripts: [podman-restart-resets-a-moved-volumes-owner]
-  - name: exec-in-a-moved-container-has-another-clock
-    kind: wrong answer
-    text: >-
-      Under runc 1.1, a process of `podman exec` in a moved container has the target's uptime, here a day ahead of the container's own. It holds under runc 1.4.
-    scripts: [exec-in-a-moved-container-has-another-clock]
-  - name: podman-cold-move-drops-a-pods-sysctl
-    kind: wrong answer
-    text: >-
-      A pod's `--sysctl kernel.msgmax` goes back to the default in a cold move, or with RESTART=1 at the first restart after a live one.
-    scripts: [podman-cold-move-drops-a-pods-sysctl]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -139,16 +69,6 @@ bugs:
     text: >-
       A router is cut off with one host. `db` is deleted and created again, and 4 s later that router still gives the dead address.
     scripts: [cut-off-router-names-a-deleted-task]
-  - name: move-repeats-a-pipe-that-two-containers-share
-    kind: wrong answer
-    text: >-
-      Two containers of a task have a named pipe open for reading and writing, with one unread line. After the move the line is read twice.
-    scripts: [move-repeats-a-pipe-that-two-containers-share]
-  - name: move-into-a-taken-cgroup-cuts-anothers-limit
-    kind: wrong answer
-    text: >-
-      Under runc 1.1, a container arrives in a cgroup that a container of the target has. That one's memory limit falls from 300 to 40 MB, and its work is killed. runc 1.4 refuses.
-    scripts: [move-into-a-taken-cgroup-cuts-anothers-limit]
   - name: precopy-keeps-a-new-mapping-from-merging
     kind: wrong answer
     text: >-
@@ -207,21 +127,6 @@ bugs:
     text: >-
       A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`. `docs/files.md` says that those are copied, and that it holds for cold moves too.
     scripts: [cold-move-empties-a-containers-tmpfs]
-  - name: podman-pod-with-system-v-never-moves
-    kind: other promise
-    text: >-
-      A pod of two containers has a System V segment. A dry run passes, and the live move aborts in the restore with "File exists".
-    scripts: [podman-pod-with-system-v-never-moves]
-  - name: containerd-move-leaves-a-stopped-sidecar
-    kind: other promise
-    text: >-
-      A task's stopped second container is left on the source without a word, with its files. Podman's is refused.
-    scripts: [containerd-move-leaves-a-stopped-sidecar]
-  - name: podman-takes-an-id-prefix-for-a-name
-    kind: other promise
-    text: >-
-      A container with a hexadecimal name, like the manual's `db`, is refused by a target on which any container's id begins so. The reason given is false.
-    scripts: [podman-takes-an-id-prefix-for-a-name]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -242,16 +147,6 @@ bugs:
     text: >-
       A pod with a TCP, HTTP or gRPC startup or liveness probe is refused its move, if its tenant is no peer of `default`. Use exec probes, or `perch tenant peer TENANT default`.
     scripts: [tenants-pod-with-a-liveness-probe-never-moves]
-  - name: podman-crash-in-mid-move-is-never-restarted
-    kind: other promise
-    text: >-
-      A container with `--restart=always` crashes while its files are copied ahead. The move aborts, and the container stays down on both hosts.
-    scripts: [podman-crash-in-mid-move-is-never-restarted]
-  - name: moved-containerd-container-never-starts-after-a-reboot
-    kind: other promise
-    text: >-
-      After its new host reboots, `ctr task start` of a moved container fails, since its record names a namespace that is gone. One that never moved starts.
-    scripts: [moved-containerd-container-never-starts-after-a-reboot]
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-
