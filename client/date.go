@@ -25,9 +25,15 @@ type date struct {
 // call is safe to repeat after a crash or pause of any length: it takes effect once, or ends as [Forgotten].
 // Use it within ten minutes.
 func (c *Client) NewRequestID(ctx context.Context) (id string, err error) {
+	return c.DateRequestID(ctx, NewRequestID())
+}
+
+// DateRequestID is [Client.NewRequestID] for an id of the caller's own, which must never have been sent. The store shows
+// it without the date.
+func (c *Client) DateRequestID(ctx context.Context, own string) (id string, err error) {
 	err = c.newRead().run(ctx, func(ctx context.Context, r *replica) error {
 		text, err := c.readDate(ctx, r)
-		id = NewRequestID() + text
+		id = own + text
 		return err
 	})
 	return id, err

@@ -92,6 +92,8 @@ type Status struct {
 	Address string `json:"address,omitempty"`
 	From    Place  `json:"from,omitzero"`
 	To      Place  `json:"to,omitzero"`
+	// RequestID is the last under which the store was asked to move the task.
+	RequestID string `json:"requestID,omitempty"`
 	// Tries is how many more twins may be made.
 	Tries int `json:"tries,omitempty"`
 

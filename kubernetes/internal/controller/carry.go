@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,6 +49,9 @@ func (m *move) carry(ctx context.Context) error {
 		m.remake()
 		return nil
 	}
+	if err := m.dateRequest(ctx); err != nil {
+		return err
+	}
 	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {
 		return err
 	}
@@ -65,9 +69,28 @@ func (m *move) carry(ctx context.Context) error {
 	return nil
 }
 
+// requestID is the twin's UID, with its date if that has been recorded.
+func (m *move) requestID() string {
+	if uid := string(m.Status.To.UID); !strings.HasPrefix(m.Status.RequestID, uid+"@") {
+		return uid
+	}
+	return m.Status.RequestID
+}
+
+// dateRequest records the request's id before it is first sent. A restored store takes only one that is dated since.
+func (m *move) dateRequest(ctx context.Context) (err error) {
+	if m.requestID() == m.Status.RequestID {
+		return nil
+	}
+	if m.Status.RequestID, err = m.store.DateRequestID(ctx, string(m.Status.To.UID)); err != nil {
+		return err
+	}
+	return m.api.Status().Update(ctx, m.PodMove)
+}
+
 // request moves the task, or repeats how that ended. Under this id the move happens once, and the twin takes no other.
 func (m *move) request(ctx context.Context) error {
-	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: string(m.Status.To.UID), ID: m.id, To: m.Status.To.Node})
+	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: m.requestID(), ID: m.id, To: m.Status.To.Node})
 	return err
 }
 

@@ -40,6 +40,7 @@ type Store interface {
 	ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error]
 	NameTask(context.Context, client.NameRequest) (addr.ID, error)
 	DeleteTasks(context.Context, client.DeleteRequest) (int, error)
+	DateRequestID(context.Context, string) (string, error)
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
 	CancelMove(context.Context, client.CancelMoveRequest) error
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]

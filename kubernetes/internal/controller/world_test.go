@@ -180,7 +180,8 @@ func (w *world) Move(_ context.Context, r client.MoveRequest) (client.Moved, err
 		pods := w.pods()
 		at := slices.IndexFunc(pods, func(p corev1.Pod) bool { return p.Spec.NodeName == r.To && alive(&p) })
 		if w.copying != nil {
-			w.open.Store(&client.OpenMove{RequestID: r.RequestID})
+			shown, _, _ := strings.Cut(r.RequestID, "@")
+			w.open.Store(&client.OpenMove{RequestID: shown})
 			defer w.open.Store(nil)
 			w.copying()
 			time.Sleep(time.Second)
