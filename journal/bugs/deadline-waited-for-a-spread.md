@@ -6,7 +6,7 @@
 
 **Cause.** Only a task that was out of time passed the spread, and such a task goes cold.
 
-**Fix.** The spread ends once its last move would begin too late to be live, until either term changes. Shrinking it to fit was rejected on paper: the last move would have no slack.
+**Fix.** The spread ends once its last move would begin too late to be live, until either term changes. Shrinking it to fit was rejected on paper: the last move would have no slack. It now [shrinks to half of the time](deadline-dropped-a-spread.md).
 
 **Tests.** `TestASpreadGivesWayOnlyToADeadlineThatItWouldMiss`, `deadline-moves-a-spread-drain-cold` and `deadline-does-not-hurry-a-spread-drain`.
 

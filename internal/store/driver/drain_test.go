@@ -261,3 +261,14 @@ func TestASpreadGivesWayOnlyToADeadlineThatItWouldMiss(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineOnlyShortensASpread(t *testing.T) {
+	for over, least := range map[time.Duration]time.Duration{20 * time.Second: 18 * time.Second, time.Minute: 8 * time.Second} {
+		r := newRig(t, 2, 1)
+		r.freeze = 400 * ms
+		r.create(20, "h0")
+		if took := r.drain(state.StartDrain{Over: over, Deadline: 20 * time.Second}).finish(20); took < least || took > 20*time.Second {
+			t.Errorf("a spread of %v took %v", over, took)
+		}
+	}
+}

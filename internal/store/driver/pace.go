@@ -50,12 +50,13 @@ type timing struct{ over, deadline time.Duration }
 
 func (r *drainer) over() time.Duration {
 	if r.tooTight == (timing{r.drain.Over, r.drain.Deadline}) {
-		return 0
+		return r.shortened
 	}
 	return r.drain.Over
 }
 
-// fitSpread stops spreading the moves out once the last would begin too late to be live.
+// fitSpread shortens the spread if the last move would begin too late to be live. The starts then take half of the time
+// that there is, which leaves the rest for the moves themselves.
 func (r *drainer) fitSpread(now time.Time) {
 	if r.drain.Deadline == 0 || r.over() == 0 {
 		return
@@ -63,12 +64,17 @@ func (r *drainer) fitSpread(now time.Time) {
 	left, cold := 0, time.Duration(0)
 	for _, s := range r.emptying() {
 		for _, task := range r.m.TasksOn(s.host) {
+			if !r.queue.Has(task) {
+				continue
+			}
 			if left++; r.known(task).Cold.Possible() {
 				cold = max(cold, r.known(task).StopTimeout+s.copyTime+coldSlack)
 			}
 		}
 	}
-	if r.drain.Over/time.Duration(max(int(r.drain.Total), left, 1))*time.Duration(left) > r.timeLeft(now)-cold {
+	if room := max(r.timeLeft(now)-cold, 0); left > 0 && r.queue.UntilStart(now, left) >= room {
+		gap := room / 2 / time.Duration(left)
+		r.shortened = min(r.over(), gap*time.Duration(r.drain.Total))
 		r.tooTight = timing{r.drain.Over, r.drain.Deadline}
 		r.queue.Retime(now)
 		r.queue.Kick(now)

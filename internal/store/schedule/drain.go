@@ -131,6 +131,11 @@ func (d *Drain) Retime(now time.Time) {
 	}
 }
 
+// UntilStart returns how long Terms.Over puts off the nth start from now, counting from 1.
+func (d *Drain) UntilStart(now time.Time, n int) time.Duration {
+	return latest(d.next, now).Sub(now) + d.owner.Terms().gap()*time.Duration(n-1)
+}
+
 // Kick must follow Add, Wake, Retime and each change of the terms.
 func (d *Drain) Kick(now time.Time) {
 	s := d.scheduler
