@@ -49,6 +49,6 @@ func (c *Core) answerCensus(now time.Time, from addr.Locator, m *wire.Census) {
 		c.sheet = &sheet{census.NewSheet(m.Base, outline.Append(nil)), c.state.Revision(), c.state.Digest()}
 	}
 	page := c.sheet.Page(m.Offset)
-	page.Replicas, page.Digest = c.Replicas(), c.sheet.digest
+	page.Replicas, page.Digest, page.Version = c.Replicas(), c.sheet.digest, c.state.Version()
 	c.sender.Send(from, page)
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "perch.example/perch/addr"
+import (
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
+)
 
 // Census is sent by a store that has lost part of its history. It asks a host or router for its account,
 // from an offset on. A host first gives up the moves that it has not released or restored, and counts its orders from
@@ -49,6 +52,8 @@ type Holdings struct {
 	Routers []addr.Locator
 	// Digest, with a router's page, is that of its table.
 	Digest uint64
+	// Version comes with Replicas, and is the cluster version that the node follows.
+	Version version.Number
 }
 
 // Type implements Message.
@@ -65,5 +70,8 @@ func (m *Holdings) code(c *coder) {
 	locator(c, &m.Rival)
 	list(c, &m.Replicas, locator)
 	list(c, &m.Routers, locator)
-	later(c, func() { u64(c, &m.Digest) })
+	later(c, func() {
+		u64(c, &m.Digest)
+		later(c, func() { u8(c, &m.Version) })
+	})
 }

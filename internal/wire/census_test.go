@@ -11,6 +11,6 @@ var _ = pin([]layout{
 })
 
 var _ = mustFit(
-	&Holdings{Chunk: make([]byte, MaxHoldings), Digest: 1, Replicas: make([]addr.Locator, 9)},
-	&Holdings{Replicas: make([]addr.Locator, 9), Routers: make([]addr.Locator, 128)},
+	&Holdings{Chunk: make([]byte, MaxHoldings), Digest: 1, Version: 6, Replicas: make([]addr.Locator, 9)},
+	&Holdings{Version: 6, Replicas: make([]addr.Locator, 9), Routers: make([]addr.Locator, 128)},
 )

@@ -27,7 +27,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 		return
 	}
 	if m.Incarnation != k.cfg.Incarnation {
-		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas, Routers: k.cfg.Routers})
+		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas, Routers: k.cfg.Routers, Version: k.Version()})
 		return
 	}
 	if k.count == nil || k.count.sheet.Base != m.Base || m.Final && !k.count.sheet.Final {

@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -31,6 +32,8 @@ type canvass struct {
 	turns []*node
 	turn  timer.Timer
 	over  bool
+	// reached is the latest cluster version that a node has followed.
+	reached version.Number
 }
 
 type node struct {
@@ -137,6 +140,7 @@ func (s *canvass) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	} else if n.rivalSince.IsZero() {
 		n.rivalSince = now
 	}
+	s.reached = max(s.reached, min(m.Version, version.Latest))
 	switch {
 	case m.Base > n.base:
 		n.base = m.Base

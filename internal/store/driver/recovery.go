@@ -191,10 +191,20 @@ func (r *recovery) nextTimeline(now time.Time, least addr.Revision) addr.Revisio
 	}
 }
 
+// dueVersion is the cluster version of the lost history, which may have finished an upgrade since the backup. But a
+// replica or router that has gone back holds it down.
+func (r *recovery) dueVersion() version.Number {
+	due := r.canvass.reached
+	for _, stated := range r.releases.ofServers {
+		due = min(due, stated.number)
+	}
+	return max(due, version.V5)
+}
+
 func (r *recovery) begin(branch *state.Branch) {
 	var op state.Op = branch
-	if r.version() < version.V5 { // the next poll goes on
-		op = &state.RaiseVersion{To: version.V5}
+	if due := r.dueVersion(); r.version() < due { // the next poll goes on
+		op = &state.RaiseVersion{To: due}
 	}
 	r.busy, r.barrier = true, Barrier{}
 	r.propose(op, func(now time.Time, o state.Outcome, err error) {

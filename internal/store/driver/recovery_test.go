@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type censusRig struct {
 	rival    addr.Locator            // the leader that the router hears
 	used     []addr.Locator          // the routers that every host names
 	obeyed   []addr.Locator          // the replicas that every node names
+	follows  version.Number          // the cluster version that every host names
 	trip     time.Duration
 }
 
@@ -39,8 +41,10 @@ func running(first, n int) (copies []census.Copy) {
 	return copies
 }
 
-func newCensusRig(t *testing.T, hosts int) *censusRig {
-	r := &censusRig{rig: newRig(t, hosts, 10), accounts: make(map[addr.Locator][]byte), least: make(map[addr.Locator]uint64), trip: 2 * latency}
+func newCensusRig(t *testing.T, hosts int) *censusRig { return censusRigOver(newRig(t, hosts, 10)) }
+
+func censusRigOver(base *rig) *censusRig {
+	r := &censusRig{rig: base, accounts: make(map[addr.Locator][]byte), least: make(map[addr.Locator]uint64), trip: 2 * latency}
 	r.do(&state.SetRouter{Locator: someRouter})
 	r.accounts[someRouter] = census.Outline(r.m.Feed()).Append(nil)
 	for i, h := range r.hosts {
@@ -60,7 +64,7 @@ func (r *censusRig) answer(at addr.Locator, m wire.Census) *wire.Holdings {
 	case m.Base < r.least[at]:
 		return &wire.Holdings{Base: r.least[at]}
 	case h != nil && m.Incarnation != h.incarnation:
-		return &wire.Holdings{Base: m.Base, Incarnation: h.incarnation, Routers: r.used, Replicas: r.obeyed}
+		return &wire.Holdings{Base: m.Base, Incarnation: h.incarnation, Routers: r.used, Replicas: r.obeyed, Version: r.follows}
 	case h != nil:
 		h.applied = m.Base
 	case r.rival != 0:
@@ -438,4 +442,19 @@ func TestTheLastWordsOfAStoppedStoreHaltNoCanvass(t *testing.T) {
 	r.run(400 * ms)
 	r.rival = 0
 	r.expectWhole(3)
+}
+
+func TestARestoredStoreTakesTheVersionThatTheFleetHadReached(t *testing.T) {
+	for _, c := range []struct{ hosts, router, want version.Number }{
+		{version.V6, version.V6, version.V6}, {version.V5, version.V6, version.V5}, {version.V6, version.V5, version.V5},
+	} {
+		r := censusRigOver(rigOver(t, state.New(0), 2, 1))
+		r.follows = c.hosts
+		r.m.Rewind()
+		r.elect()
+		r.Receive(r.now, someRouter, &wire.Hello{Verdict: wire.NoVerdict, Supports: c.router})
+		if r.expectWhole(2); r.m.Version() != c.want {
+			t.Errorf("%+v: the version is %v", c, r.m.Version())
+		}
+	}
 }
