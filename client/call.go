@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/base/wait"
@@ -35,8 +36,8 @@ type call struct {
 	sent    bool
 	// harmless marks a write that may take effect twice, and so needs no date.
 	harmless bool
-	// newID marks a write whose id the last release has no field for.
-	newID bool
+	// optional are fields of the request that the last release lacks, and that the write can do without.
+	optional []protoreflect.Name
 	// ownDate is set if this call dated the id, and may therefore date it again.
 	ownDate bool
 	// route is nil for a call that goes to the leader.

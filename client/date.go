@@ -87,15 +87,18 @@ func (k *call) redate() bool {
 	return true
 }
 
-// sign puts the call's id, as it now stands, and its term into a write's request.
+// sign puts the call's id, as it now stands, and its term into a write's request, and fits that to the replica's release.
 func (k *call) sign(request proto.Message, to *replica) {
 	m := request.ProtoReflect()
-	if field := m.Descriptor().Fields().ByName("request_id"); field != nil && k.newID && to.earlier() {
-		m.Clear(field)
-	} else if field != nil {
+	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
 		m.Set(field, protoreflect.ValueOfString(k.requestID))
 	}
 	if field := m.Descriptor().Fields().ByName("term"); field != nil {
 		m.Set(field, protoreflect.ValueOfUint64(k.term))
+	}
+	if to.earlier() {
+		for _, name := range k.optional {
+			m.Clear(m.Descriptor().Fields().ByName(name))
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
@@ -45,9 +46,20 @@ func (c *Client) CreateJoinToken(ctx context.Context, name string, life time.Dur
 // Join gives the cluster directory dir a certificate of the machine's own. The client is that of [cluster.ParseToken]'s
 // cluster, in the role [cluster.Joiner], or one in the role of a host at the address of the running host of that name.
 func (c *Client) Join(ctx context.Context, dir, name string) error {
-	return c.leaders.cfg.Cluster.Join(dir, func(publicKey []byte) (cluster.Admission, error) {
-		answer, err := repeatable(ctx, c, perchv1.StoreServiceClient.Join, &perchv1.JoinRequest{Name: name, PublicKey: publicKey})
-		return cluster.Admission{Chain: answer.GetChain(), KeysFile: answer.GetKeysFile(), AuthoritiesFile: answer.GetAuthoritiesFile()}, err
+	keys := c.leaders.cfg.Cluster
+	return keys.Join(dir, func(publicKey []byte) (cluster.Admission, error) {
+		has, err := cluster.ReadApplicant(dir)
+		if err != nil {
+			return cluster.Admission{}, err
+		}
+		k := c.newWrite("")
+		k.harmless, k.optional = true, []protoreflect.Name{"replaces_shared", "machine", "host_name"}
+		answer, err := unary(ctx, k, perchv1.StoreServiceClient.Join, &perchv1.JoinRequest{
+			Name: name, PublicKey: publicKey, ReplacesShared: has.Shared, Machine: keys.MachineSecret(), HostName: has.HostName,
+		})
+		return cluster.Admission{
+			Chain: answer.GetChain(), KeysFile: answer.GetKeysFile(), AuthoritiesFile: answer.GetAuthoritiesFile(), HostNameTaken: answer.GetHostNameTaken(),
+		}, withoutID(err)
 	})
 }
 
@@ -74,7 +86,7 @@ type Revoked struct {
 // Revoke is RevokeHost with both counts.
 func (c *Client) Revoke(ctx context.Context, r RevokeRequest) (Revoked, error) {
 	k := c.newWrite("")
-	k.newID = true
+	k.optional = []protoreflect.Name{"request_id"}
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RevokeHost, &perchv1.RevokeHostRequest{Name: r.Name, Force: r.Force})
 	return Revoked{int(answer.GetLost()), int(answer.GetMoving())}, withoutID(err)
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -165,9 +166,14 @@ func (c *Cluster) HostName() (string, error) {
 	if c.Member().Name == "" {
 		return "", nil
 	}
-	kept, err := os.ReadFile(filepath.Join(c.Dir(), nameFile))
+	kept, err := keptHostName(c.Dir())
+	return cmp.Or(kept, c.Member().Name), err
+}
+
+func keptHostName(dir string) (string, error) {
+	kept, err := os.ReadFile(filepath.Join(dir, nameFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return c.Member().Name, nil
+		return "", nil
 	}
 	return strings.TrimSpace(string(kept)), err
 }

@@ -98,6 +98,25 @@ type Admission struct {
 	KeysFile []byte
 	// AuthoritiesFile is empty before release 0.6, and the token's authorities then stand.
 	AuthoritiesFile []byte
+	// HostNameTaken says that the machine can no longer register a host as [Applicant.HostName].
+	HostNameTaken bool
+}
+
+// An Applicant is what the store must know of a directory that joins.
+type Applicant struct {
+	Shared   bool   // it has the shared host.pem
+	HostName string // from [KeepHostName], or empty
+}
+
+// ReadApplicant describes a directory that is about to join.
+func ReadApplicant(dir string) (Applicant, error) {
+	_, err := os.Stat(filepath.Join(dir, roleFile(Host)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Applicant{}, err
+	}
+	a := Applicant{Shared: err == nil}
+	a.HostName, err = keptHostName(dir)
+	return a, err
 }
 
 // Join gives a machine's directory a certificate of its own, and all else that a host needs. The cluster is a token's, or
@@ -107,10 +126,7 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 		return err
 	}
 	return withIssued(dir, func() error {
-		if c.hasJoined(dir) {
-			return nil
-		}
-		key, err := applicantKey(dir)
+		was, key, repeat, err := c.joiningKey(dir)
 		if err != nil {
 			return err
 		}
@@ -119,7 +135,7 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 			return err
 		}
 		answer, err := ask(request)
-		if err != nil {
+		if err != nil || repeat {
 			return err
 		}
 		now := c.keyring.Load().clone()
@@ -137,6 +153,11 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 		if c.Has(Joiner) {
 			files = []file{now.authoritiesFile(), {keysFile, secret, answer.KeysFile}, own, {configFile, public, formatConfig(c.Replicas)}}
 		}
+		if answer.HostNameTaken || was.Name != "" && was.Name != memberOf(now.certs[Host].Leaf).Name {
+			if err := os.RemoveAll(filepath.Join(dir, nameFile)); err != nil {
+				return err
+			}
+		}
 		if err := replaceIssued(dir, files...); err != nil {
 			return err
 		}
@@ -144,11 +165,19 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 	})
 }
 
-// hasJoined reports whether a directory has all that this token gives.
-func (c *Cluster) hasJoined(dir string) bool {
-	there, err := Load(dir)
-	_, applying := os.Stat(filepath.Join(dir, applicantFile))
-	return err == nil && errors.Is(applying, fs.ErrNotExist) && c.Has(Joiner) && there.Member() == memberOf(c.keyring.Load().certs[Joiner].Leaf)
+// joiningKey returns who a directory has joined as, if anyone, and the key to certify. If it has all that this token gives,
+// the join is a repeat with the same key, and only finds out whether the store still admits that.
+func (c *Cluster) joiningKey(dir string) (was Member, key crypto.Signer, repeat bool, err error) {
+	if there, err := Load(dir); err == nil && c.Has(Joiner) {
+		was = there.Member()
+		_, applying := os.Stat(filepath.Join(dir, applicantFile))
+		own, ok := there.keyring.Load().certs[Host].PrivateKey.(crypto.Signer)
+		if ok && errors.Is(applying, fs.ErrNotExist) && was == memberOf(c.keyring.Load().certs[Joiner].Leaf) {
+			return was, own, true, nil
+		}
+	}
+	key, err = applicantKey(dir)
+	return was, key, false, err
 }
 
 func (c *Cluster) checkJoinable(dir string) error {

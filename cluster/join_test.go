@@ -61,13 +61,23 @@ func TestAJoinKeepsItsKeyUntilItEndsAndThenRenews(t *testing.T) {
 			t.Error("the repeat has another key, which the store would refuse")
 		}
 		chain, err := issuer.Certify(member, public)
-		return Admission{chain, issuer.KeysFile(), issuer.AuthoritiesFile()}, err
+		return Admission{chain, issuer.KeysFile(), issuer.AuthoritiesFile(), false}, err
 	})
 	c, loadErr := Load(dir)
 	if err != nil || loadErr != nil || c.Member() != member {
 		t.Fatal(err, loadErr)
 	}
-	check(t, invited.Join(dir, func([]byte) (Admission, error) { return Admission{}, errors.New("a repeat has used the token again") }))
+	for _, answer := range []error{nil, errors.New("revoked")} {
+		err := invited.Join(dir, func(key []byte) (Admission, error) {
+			if first, _ := x509.MarshalPKIXPublicKey(public); !slices.Equal(key, first) {
+				t.Error("the repeat of a finished join has another key")
+			}
+			return Admission{}, answer
+		})
+		if !errors.Is(err, answer) {
+			t.Errorf("the store answers %v, and the repeat %v", answer, err)
+		}
+	}
 	if c.RenewalDue(time.Now()) || !c.RenewalDue(c.Expires(Host).Add(-2*ExpiryWarning)) {
 		t.Error("it does not renew between its issue and the warning of its end")
 	}
@@ -115,7 +125,7 @@ func TestAMachineHasOnlyAuthoritiesThatTheStoreHasAndItsDiskKeeps(t *testing.T) 
 	check(t, invited.Join(dir, func(key []byte) (Admission, error) {
 		public, _ = x509.ParsePKIXPublicKey(key)
 		chain, err := issuer().Certify(member, public)
-		return Admission{chain, issuer().KeysFile(), issuer().AuthoritiesFile()}, err
+		return Admission{chain, issuer().KeysFile(), issuer().AuthoritiesFile(), false}, err
 	}))
 	if load(t, dir).Fingerprint(Host) != load(t, files).Fingerprint(Host) {
 		t.Fatal("the token has brought back the retired authority")
@@ -129,5 +139,35 @@ func TestAMachineHasOnlyAuthoritiesThatTheStoreHasAndItsDiskKeeps(t *testing.T) 
 	chain, err := issuer().Certify(member, public)
 	if check(t, err); c.AcceptRenewal(chain) == nil || !c.RenewalDue(time.Now()) {
 		t.Error("a certificate of the new authority counts though it was not saved")
+	}
+}
+
+func TestALaterJoinKeepsTheHostsNameOnlyIfItIsStillTheMachines(t *testing.T) {
+	_, files := written(t)
+	issuer, err := load(t, files).Issuer()
+	check(t, err)
+	join := func(dir string, m Member, taken bool) {
+		text, err := issuer.Token(m, load(t, files).Replicas, time.Hour)
+		check(t, err)
+		invited, _, err := ParseToken(text)
+		check(t, err)
+		check(t, invited.Join(dir, func(key []byte) (Admission, error) {
+			public, _ := x509.ParsePKIXPublicKey(key)
+			chain, err := issuer.Certify(m, public)
+			return Admission{Chain: chain, KeysFile: issuer.KeysFile(), HostNameTaken: taken}, err
+		}))
+	}
+	for _, c := range []struct {
+		as    string
+		taken bool
+		want  string
+	}{{"h", false, "h.example.com"}, {"h", true, "h"}, {"other", false, "other"}} {
+		dir := t.TempDir()
+		check(t, KeepHostName(dir, "h.example.com"))
+		join(dir, Member{"h", 5}, false)
+		join(dir, Member{c.as, 6}, c.taken)
+		if got, err := load(t, dir).HostName(); got != c.want || err != nil {
+			t.Errorf("%+v: the name is %q, %v", c, got, err)
+		}
 	}
 }

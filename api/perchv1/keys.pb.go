@@ -135,7 +135,13 @@ type JoinRequest struct {
 	// The token's name, or that host's.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In PKIX form. A token admits one key, any number of times.
-	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The directory has the shared host.pem, so a host that runs at the caller's address may be about to use the new certificate.
+	ReplacesShared bool `protobuf:"varint,3,opt,name=replaces_shared,json=replacesShared,proto3" json:"replaces_shared,omitempty"`
+	// As in RegisterHostRequest.
+	Machine []byte `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The default name that the directory keeps for its host, if any.
+	HostName      string `protobuf:"bytes,5,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +190,27 @@ func (x *JoinRequest) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *JoinRequest) GetReplacesShared() bool {
+	if x != nil {
+		return x.ReplacesShared
+	}
+	return false
+}
+
+func (x *JoinRequest) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
+}
+
 type JoinResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -193,8 +220,10 @@ type JoinResponse struct {
 	KeysFile []byte `protobuf:"bytes,3,opt,name=keys_file,json=keysFile,proto3" json:"keys_file,omitempty"`
 	// The text of ca.crt, which may have changed since the token was made.
 	AuthoritiesFile []byte `protobuf:"bytes,4,opt,name=authorities_file,json=authoritiesFile,proto3" json:"authorities_file,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No host can register as host_name with this certificate.
+	HostNameTaken bool `protobuf:"varint,5,opt,name=host_name_taken,json=hostNameTaken,proto3" json:"host_name_taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -253,6 +282,13 @@ func (x *JoinResponse) GetAuthoritiesFile() []byte {
 		return x.AuthoritiesFile
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetHostNameTaken() bool {
+	if x != nil {
+		return x.HostNameTaken
+	}
+	return false
 }
 
 // A repeat under another request id replaces the datagram key once more.
@@ -689,16 +725,20 @@ const file_perch_v1_keys_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"Y\n" +
 	"\x17CreateJoinTokenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"@\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xa0\x01\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x96\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12'\n" +
+	"\x0freplaces_shared\x18\x03 \x01(\bR\x0ereplacesShared\x12\x18\n" +
+	"\amachine\x18\x04 \x01(\fR\amachine\x12\x1b\n" +
+	"\thost_name\x18\x05 \x01(\tR\bhostName\"\xbe\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1b\n" +
 	"\tkeys_file\x18\x03 \x01(\fR\bkeysFile\x12)\n" +
-	"\x10authorities_file\x18\x04 \x01(\fR\x0fauthoritiesFile\"p\n" +
+	"\x10authorities_file\x18\x04 \x01(\fR\x0fauthoritiesFile\x12&\n" +
+	"\x0fhost_name_taken\x18\x05 \x01(\bR\rhostNameTaken\"p\n" +
 	"\x11RevokeHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1d\n" +

@@ -26,10 +26,7 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 	res := new(perchv1.RegisterHostResponse)
 	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds, Previous: req.PreviousIncarnation, Cordon: req.Cordon}
 	op.Credential = state.Credential{Member: req.Member, Stamp: req.MemberStamp}
-	if len(req.Machine) > 0 {
-		sum := sha256.Sum256(req.Machine)
-		op.Machine = string(sum[:16])
-	}
+	op.Machine = machineHash(req.Machine)
 	cmd, err := command(ctx, req, op)
 	if err != nil {
 		return nil, err
@@ -113,4 +110,13 @@ func absence(m *state.Machine, host, rack string) string {
 		return fmt.Sprintf("there is no rack %q", rack)
 	}
 	return ""
+}
+
+// machineHash is what the log keeps of a machine's secret, if it has one.
+func machineHash(secret []byte) string {
+	if len(secret) == 0 {
+		return ""
+	}
+	sum := sha256.Sum256(secret)
+	return string(sum[:16])
 }

@@ -85,16 +85,20 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	case member.Name != op.Name:
 		return nil, invalid(fmt.Errorf("the token is for %q", member.Name))
 	default:
-		op.Invited = member.Stamp
-		op.From, _ = addr.ParseLocator(call.Peer().Addr) // likewise
+		if op.Invited = member.Stamp; call.Msg.ReplacesShared && s.clusterVersion() >= version.V6 {
+			op.From, _ = addr.ParseLocator(call.Peer().Addr) // likewise
+			op.Machine = machineHash(call.Msg.Machine)
+		}
 	}
 	issuer, refusal, err := s.issuer()
 	if refusal != nil || err != nil {
 		return respond(&perchv1.JoinResponse{Result: refusal}, err)
 	}
-	o, err := s.submitOnce(ctx, op, nil)
-	res := &perchv1.JoinResponse{Result: result(o)}
-	if err == nil && o.Status == state.Committed {
+	res := new(perchv1.JoinResponse)
+	o, err := s.submitOnce(ctx, op, func(m *state.Machine, _ state.Outcome) {
+		res.HostNameTaken = call.Msg.HostName != op.Name && m.Reserved(call.Msg.HostName)
+	})
+	if res.Result = result(o); err == nil && o.Status == state.Committed {
 		res.KeysFile, res.AuthoritiesFile = issuer.KeysFile(), issuer.AuthoritiesFile()
 		res.Chain, err = issuer.Certify(cluster.Member{Name: op.Name, Stamp: op.Stamp()}, key)
 	}
@@ -164,7 +168,8 @@ func (s service) admittedInLostHistory(ctx context.Context, receipt []byte) bool
 	}
 	var seen []state.Revocation
 	_, note, ok := issuer.Open(receipt)
-	return ok && json.Unmarshal(note, &seen) == nil && slices.Equal(seen, m.Keys().Recent)
+	same := func(a, b state.Revocation) bool { return a.Name == b.Name && a.Stamp == b.Stamp } // all that an earlier edition recalls
+	return ok && json.Unmarshal(note, &seen) == nil && slices.EqualFunc(seen, m.Keys().Recent, same)
 }
 
 // admitted fails for a caller in the role of a host whose certificate no longer counts.

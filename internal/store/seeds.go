@@ -40,7 +40,7 @@ func (s service) sharedIssuer(ctx context.Context) (cluster.Issuer, *perchv1.Res
 	if refusal != nil || err != nil {
 		return issuer, refusal, err
 	}
-	if s.clusterVersion() < version.V5 { // an earlier replica would not answer
+	if s.clusterVersion() < version.V5 {
 		return issuer, result(state.NeedsVersion(version.V5)), nil
 	}
 	var members []addr.Locator
@@ -100,6 +100,9 @@ func (s service) hasSeed(ctx context.Context, at addr.Locator, sum uint64) (bool
 	defer conn.Close()
 	ask := connect.NewClient[wrapperspb.UInt64Value, wrapperspb.BoolValue](conn, conn.URL()+seedPath, rpc.ClientOptions())
 	answer, err := ask.CallUnary(ctx, connect.NewRequest(wrapperspb.UInt64(sum)))
+	if connect.CodeOf(err) == connect.CodeUnimplemented && s.clusterVersion() < version.V6 {
+		return true, nil // a replica of 0.5 cannot say, and would itself revoke without asking
+	}
 	return err == nil && answer.Msg.Value, err
 }
 

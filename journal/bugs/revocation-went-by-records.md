@@ -8,7 +8,7 @@
 |---|---|---|
 | `revoked-machine-that-was-off-gets-the-new-key` | A second agent kept `host.pem` alive at the address. | Hosts there with the same machine identity go too. If an identity is unknown, the command is refused. |
 | `revocation-after-a-restore-needs-no-force` | A host that the backup had as off lost its live task without `--force`. | That needs `--force` while a nameless host is awaited. |
-| `revocation-after-a-restore-misses-the-machine` | An address was recorded as the revoked name. | It is refused, and a restored store revokes an unknown name with `--force`. |
+| `revocation-after-a-restore-misses-the-machine` | An address was recorded as the revoked name. | It is refused, and a forgotten name is revoked [once a token has made it known](revocation-hit-the-wrong-machine.md). |
 | `shared-certificate-outlives-a-change-over` | The stolen `host.pem` worked at a host that had changed over. | The change-over ends it there. Its own repeat still passes. |
 | `replaced-machine-takes-its-name-back`, `unused-token-frees-a-machines-name` | An earlier machine, or any after an unused token, took a name. | The store keeps the stamp of the last join. |
 | `retried-revocation-counts-none-lost` | A retry said that no task was lost. | `RevokeHost` has a request id. The leader's clock and seed are no part of the request's identity. |

@@ -120,6 +120,8 @@ func TestARestoredStoreRevokesNoMachineByGuess(t *testing.T) {
 	w := backup.branchWith(Branch{Hosts: []addr.Locator{locator(0)}})
 	w.must(&Revoke{Name: name(0), Seed: 1}, Refused)
 	w.must(&Revoke{Name: locator(0).String(), Seed: 1, Force: true}, Refused)
+	w.must(&Revoke{Name: "forgotten", Seed: 1, Force: true}, Refused) // it may be mistyped
+	w.must(&Invite{Name: "forgotten"}, Committed)
 	w.must(&Revoke{Name: "forgotten", Seed: 1}, Refused)
 	w.must(&Revoke{Name: "forgotten", Seed: 1, Force: true}, Committed) // by a clock that was set back
 	if w.Admits(Credential{"forgotten", uint64(firstTimeline)}, netip.Addr{}) == nil {
@@ -210,7 +212,7 @@ func TestARecalledRevocationLeavesTheSharedCertificateOnlyToOtherMachines(t *tes
 	backup := newWorld(t, 1)
 	backup.must(&RegisterHost{Name: "beside", Locator: locator(0) + 1}, Committed)
 	w := backup.branchWith(Branch{Hosts: []addr.Locator{locator(1)}})
-	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: []Revocation{{name(0), 9}}}, Committed)
+	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: []Revocation{{Name: name(0), Stamp: 9}}}, Committed)
 	w.register(1)
 	for i, want := range []bool{false, true} {
 		if err := w.Admits(Credential{}, locator(i).AddrPort().Addr()); (err == nil) != want {
@@ -243,6 +245,7 @@ func TestAListenerComesBackUnderACordon(t *testing.T) {
 func TestARevocationOutdoesWhatTheLostHistoryGaveTheMachine(t *testing.T) {
 	w := newWorld(t, 0).branch(0)
 	for _, name := range []string{"a", "b"} {
+		w.must(&Invite{Name: name}, Committed)
 		w.must(&Revoke{Name: name, Seed: 1, Force: true}, Committed)
 		if err := w.Admits(Credential{name, uint64(firstTimeline) + 3600e6}, netip.Addr{}); err == nil || w.Keys().Wanted != 2 {
 			t.Errorf("a certificate by a fast clock gets %v, and generation %d is wanted", err, w.Keys().Wanted)

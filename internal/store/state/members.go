@@ -30,7 +30,7 @@ type member struct {
 	revoked uint64
 	// joined is the stamp of the last machine to join, once another invitation has replaced that one's.
 	joined uint64
-	// beside is where it used its token, if a host ran there with the shared certificate. That need not register again.
+	// beside is where it used its token, if that replaced the shared certificate of a host there. The host need not register again.
 	beside ipv4
 	// revokedHere says that this timeline revoked it, and so knows of every invitation since.
 	revokedHere bool
@@ -42,6 +42,11 @@ func (v member) latest() uint64 {
 		return v.joined
 	}
 	return max(v.joined, v.invited)
+}
+
+// changedOver reports whether the host of that name took its present certificate with no token.
+func (v member) changedOver() bool {
+	return v.key != "" && v.key != forgottenKey && v.invited == 0 && v.revoked == 0
 }
 
 func codeMember(c *codec, v *member) {
@@ -170,10 +175,16 @@ func (m *Machine) mayRegister(op *RegisterHost) error {
 	if op.Member == op.Name && op.Stamp < owner.latest() && op.Stamp >= owner.revoked && m.edition >= edition4 {
 		return fmt.Errorf("another machine has joined as %q since this one did; if this one is to have the name, join again with a new token", op.Name)
 	}
-	if op.Member != op.Name && (owner.key != "" || owner.revoked != 0 || owner.joined != 0) {
+	if op.Member != op.Name && m.Reserved(op.Name) {
 		return fmt.Errorf("the name %q is only for the machine that joins under it, with `perch host join`", op.Name)
 	}
 	return m.Admits(op.Credential, op.Locator.AddrPort().Addr())
+}
+
+// Reserved reports whether a host's name is only for a machine that joins under it.
+func (m *Machine) Reserved(name string) bool {
+	v := m.membership.members[name]
+	return v.key != "" || v.revoked != 0 || v.joined != 0
 }
 
 // forgottenKey stands for that of a machine whose joining a restore has forgotten.
@@ -255,9 +266,10 @@ func (op *Invite) apply(m *Machine, _ request) Outcome {
 type Admit struct {
 	Name, Key string
 	// Invited is the stamp of the caller's token. If it is zero the caller has the shared certificate, and From must be the
-	// address of the host of that name.
+	// address of the host of that name. With a token, From is zero unless the new certificate replaces the shared one.
 	Invited uint64
 	From    addr.Locator
+	Machine string // as in RegisterHost
 }
 
 func (*Admit) opcode() opcode { return opAdmit }
@@ -267,6 +279,7 @@ func (op *Admit) code(c *codec) {
 	text(c, &op.Key)
 	number(c, &op.Invited)
 	number(c, &op.From)
+	added(c, edition4, func() { text(c, &op.Machine) })
 }
 
 // changeOverStamp is before every other. A machine changes over only under a name that has never been revoked.
@@ -292,7 +305,13 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 	case v.key != "" && v.key != op.Key:
 		return Refusal(WrongState, "the token for %q has been used by another machine; make another with `perch host token`", op.Name)
 	}
-	if v.key, v.beside = op.Key, 0; m.edition >= edition4 && slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.sharesAt(op.From) && !h.Unreachable }) {
+	if v.key == op.Key {
+		return Outcome{Status: Committed}
+	}
+	itsOwn := func(h *Host) bool {
+		return h.sharesAt(op.From) && !h.Unreachable && (h.machine == op.Machine || h.machine == "" || op.Machine == "")
+	}
+	if v.key, v.beside = op.Key, 0; m.edition >= edition4 && slices.ContainsFunc(m.hosts, itsOwn) {
 		v.beside = ipOf(op.From)
 	}
 	m.setMember(v)
@@ -302,7 +321,7 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 // Repeats reports whether this change-over has been made, and so has ended the shared certificate that asks for it.
 func (op *Admit) Repeats(m *Machine) bool {
 	v, h := m.membership.members[op.Name], m.byName[op.Name]
-	return m.edition >= edition4 && v.key == op.Key && v.invited == 0 && v.revoked == 0 && h != nil && ipOf(h.Locator) == ipOf(op.From)
+	return m.edition >= edition4 && v.key == op.Key && v.changedOver() && h != nil && ipOf(h.Locator) == ipOf(op.From)
 }
 
 func (op *Admit) changeOver(m *Machine, v member) Outcome {
@@ -322,7 +341,11 @@ func (op *Admit) changeOver(m *Machine, v member) Outcome {
 			m.edit(h, func() { h.Member = op.Name })
 		}
 	}
-	if m.edition >= edition4 {
+	// Another host there may have a cluster directory of its own, in which this changes nothing.
+	mayShare := func(h *Host) bool {
+		return !h.Retired && ipOf(h.Locator) == ipOf(op.From) && (!h.Off || h.Member == "") && !m.Reserved(h.Name)
+	}
+	if m.edition >= edition4 && !slices.ContainsFunc(m.hosts, mayShare) {
 		m.setShared(ipOf(op.From), false)
 	}
 	return Outcome{Status: Committed}

@@ -19,11 +19,14 @@ type Stamp uint64
 type Revocation struct {
 	Name  string `json:"name"`
 	Stamp uint64 `json:"stamp"`
+	// Replaced says that another machine had its address by then, and went on using the shared certificate there.
+	Replaced bool `json:"replaced,omitempty"`
 }
 
 func codeRevocation(c *codec, r *Revocation) {
 	text(c, &r.Name)
 	number(c, &r.Stamp)
+	added(c, edition4, func() { flag(c, &r.Replaced) })
 }
 
 // KeyState is how far the datagram key has been replaced.
@@ -143,7 +146,7 @@ func (op *Revoke) doubt(m *Machine, hosts []*Host) (refusal Outcome, doubted boo
 	named := m.byName[op.Name]
 	if named != nil && named.Name == named.Locator.String() && named.Incarnation == 1 && m.branched() {
 		return Refusal(WrongState, "the restored store knows only the address of that host, and not its certificate; "+
-			"state that it is off, retire it, and revoke its own name with --force"), true
+			"state that it is off, retire it, and revoke its own name"), true
 	}
 	allOff := !slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off })
 	for _, h := range m.hosts {
@@ -163,9 +166,12 @@ func (op *Revoke) doubt(m *Machine, hosts []*Host) (refusal Outcome, doubted boo
 
 func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	name, hosts := op.machine(m)
-	forgotten := op.Force && m.branched() && m.edition >= edition4 && len(m.membership.members) < maxMembers // it may have joined in the lost history
-	if _, joined := m.membership.members[name]; !joined && hosts == nil && !forgotten {
-		return noHost(op.Name)
+	if _, joined := m.membership.members[name]; !joined && hosts == nil {
+		o := noHost(op.Name)
+		if m.branched() && m.edition >= edition4 {
+			o.Detail += "; if a restore has forgotten that it joined, make the name known with `perch host token`, and revoke it again"
+		}
+		return o
 	}
 	if seed := m.Keys().Seed; seed != 0 && seed != op.Seed {
 		return Refusal(WrongState, "the leader's replica.pem has another seed than at the last revocation; give every replica the file that they had")
@@ -183,7 +189,7 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 			return Refusal(WrongState, "host %q has yet to tell the restored store what it runs; wait, or lose its tasks with --force", h.Name)
 		}
 	}
-	names := append(m.joinedBeside(hosts), name)
+	names := slices.Concat(m.joinedBeside(hosts), m.changedOverApart(hosts, name), []string{name})
 	o := m.switchOffAll(hosts)
 	if m.edition < edition4 {
 		o.Moving = 0
@@ -191,9 +197,12 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	for _, h := range hosts {
 		m.edit(h, func() { h.Member = name })
 	}
+	replaced := m.edition >= edition4 && slices.ContainsFunc(m.hosts, func(other *Host) bool {
+		return slices.ContainsFunc(hosts, func(h *Host) bool { return other.sharesAt(h.Locator) })
+	})
 	stamp, before := m.nextStamp(op.Now), m.Keys()
 	for _, name := range names {
-		m.revoke(before.Step, op.Seed, Revocation{name, stamp})
+		m.revoke(before.Step, op.Seed, Revocation{name, stamp, replaced})
 	}
 	if m.branched() && m.edition >= edition4 {
 		m.allowForLostHistory(before, names)
@@ -229,6 +238,16 @@ func (m *Machine) joinedBeside(hosts []*Host) (names []string) {
 		}
 	}
 	slices.Sort(names)
+	return names
+}
+
+// changedOverApart returns those of a machine's hosts that changed over after its first, each to a certificate of its own.
+func (m *Machine) changedOverApart(hosts []*Host, first string) (names []string) {
+	for _, h := range hosts {
+		if h.Name != first && m.membership.members[h.Name].changedOver() && m.edition >= edition4 {
+			names = append(names, h.Name)
+		}
+	}
 	return names
 }
 
@@ -279,7 +298,7 @@ func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
 	}
 	var shared []ipv4 // a revocation names only one of a machine's hosts
 	for _, r := range op.Recent {
-		if h := m.byName[r.Name]; h != nil && m.needsShared(h) && m.edition >= edition4 {
+		if h := m.byName[r.Name]; h != nil && m.needsShared(h) && !r.Replaced && m.edition >= edition4 {
 			shared = append(shared, ipOf(h.Locator))
 		}
 	}

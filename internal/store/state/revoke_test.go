@@ -86,3 +86,40 @@ func TestTheSharedCertificateEndsWhereNoHostNeedsIt(t *testing.T) {
 	e.expect(Committed, &Revoke{Name: "changed", Seed: 1})
 	e.expect(Refused, &RegisterHost{Name: "new", Locator: machineAt(7, 1), Credential: Credential{"changed", new(Admit).Stamp()}})
 }
+
+func TestEachDirectoryOfAMachineChangesOverAndEndsWithIt(t *testing.T) {
+	e := enrolment{t, Founded()}
+	e.expect(Committed, &RegisterHost{Name: "stolen", Locator: machineAt(1, 1)})
+	e.expect(Committed, &RegisterHost{Name: "a", Locator: machineAt(2, 1)})
+	e.expect(Committed, &RegisterHost{Name: "b", Locator: machineAt(2, 2)})
+	e.expect(Committed, &Revoke{Name: "stolen", Seed: 1})
+	e.expect(Committed, &Admit{Name: "a", Key: "a's", From: machineAt(2, 1)})
+	e.expect(Committed, &Admit{Name: "b", Key: "b's", From: machineAt(2, 1)})
+	e.expect(Refused, &RegisterHost{Name: "new", Locator: machineAt(2, 3)})
+	e.expect(Committed, &Revoke{Name: "b", Seed: 1})
+	for _, name := range []string{"a", "b"} {
+		e.expect(Refused, &RegisterHost{Name: "new", Locator: machineAt(3, 1), Credential: Credential{name, changeOverStamp}})
+	}
+}
+
+func TestARevocationSparesAnotherMachineThatJoinedAtItsAddress(t *testing.T) {
+	e := enrolment{t, Founded()}
+	e.expect(Committed, &RegisterHost{Name: "old", Locator: machineAt(1, 1), Machine: "first"})
+	e.expect(Committed, &Invite{Name: "new"})
+	e.expect(Committed, &Admit{Name: "new", Key: "k", Invited: e.m.Invited("new"), From: machineAt(1, 9), Machine: "second"})
+	e.expect(Committed, &Revoke{Name: "old", Seed: 1})
+	e.expect(Committed, &RegisterHost{Name: "new", Locator: machineAt(1, 1), Credential: Credential{"new", e.m.Invited("new")}})
+}
+
+func TestARecalledRevocationSparesTheSuccessorThatItSparedBefore(t *testing.T) {
+	lost := newWorld(t, 0)
+	lost.must(&RegisterHost{Name: "old", Locator: locator(0), Machine: "first"}, Committed)
+	lost.must(&SwitchOff{Host: "old"}, Committed)
+	lost.must(&RegisterHost{Name: "new", Locator: locator(0), Machine: "second"}, Committed)
+	w := lost.branch(0)
+	lost.must(&Revoke{Name: "old", Seed: 1}, Committed)
+	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: lost.Keys().Recent}, Committed)
+	if err := w.Admits(Credential{}, locator(0).AddrPort().Addr()); err != nil {
+		t.Error(err)
+	}
+}
