@@ -13,7 +13,8 @@ Not every mount is a claim. Monitors, snaps and storage plugins see much of the 
 
 - the machine's files at their usual paths, for a process that also sees the machine's whole root;
 - installed files such as `/usr` or `/etc/localtime`, at their own paths;
-- `/var/lib`, `/var/log` and a few more at their own paths, for what lies below them;
+- `/var/lib`, `/var/log` and a few more at their own paths, or read-only below a prefix such as `/host`, for what lies below them;
+- on a target, any read-only mount of a common directory, for what arrives below it;
 - any directory at its own path above a runtime's volume.
 
 After the first look, the mounts of processes that have the machine's root are left out too, since runc and CRIU mount the task's files there.

@@ -155,24 +155,32 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	s := newCRIUSite(t, 0, 1)
 	s.put(0, "/srv/app/settings", "common")
 	one, two := s.puppet(0, "/srv/app"), s.puppet(0, "/srv/app")
-	for _, script := range []string{":", "echo >/srv/app/unread", "rm /srv/app/unread"} { // either may yet write what the other reads
-		two.shell("", script)
-		s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/app", two.id))
-		s.refusesFiles(two, 1, fmt.Sprintf("task %v also uses /srv/app", one.id))
+	for _, step := range []struct{ script, path string }{ // either may yet write what the other reads
+		{":", "/srv/app"}, {"echo >/srv/app/unread", "/srv/app/unread"}, {"rm /srv/app/unread", "/srv/app"},
+	} {
+		two.shell("", step.script)
+		s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses %s", two.id, step.path))
+		s.refusesFiles(two, 1, fmt.Sprintf("task %v also uses %s", one.id, step.path))
 	}
 
 	s.put(0, "/srv/settings", "common")
-	one, two = s.puppet(0), s.puppet(0)
+	s.put(0, "/srv/db/table", "first")
+	s.put(0, "/srv/db2/table", "second")
+	s.put(0, "/srv/models/model", "installed")
+	s.put(1, "/srv/models/model", "installed")
+	one, two = s.puppet(0, "/srv/db"), s.puppet(0, "/srv/db2")
+	one.shell("installed", "cat /srv/models/model")
+	two.shell("installed", "cat /srv/models/model")
 	one.shell("common", "cd /srv; echo one >one; echo one >>both; cat settings")
 	two.shell("common", "cd /srv; echo two >two; echo two >>both; cat settings")
 	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/both", two.id))
 	two.shell("", "rm /srv/both")
 	s.move(one.id, 1)
-	one.shell("one common", "cd /srv; test ! -e two; cat one settings")
+	one.shell("one common first installed", "cd /srv; test ! -e two; test ! -e db2; cat one settings db/table models/model")
 	two.shell("", "echo later >>/srv/two")
 	s.exits(one.process, 0)
 	s.move(two.id, 1)
-	two.shell("one two later common", "cd /srv; cat one two settings")
+	two.shell("one two later common second installed", "cd /srv; cat one two settings db2/table models/model")
 }
 
 func TestCRIUCarriesVolumesWholeAndNoOtherDirectory(t *testing.T) {

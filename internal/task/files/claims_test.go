@@ -113,8 +113,46 @@ func TestWhichMountsReachAPath(t *testing.T) {
 		{"/var/lib/app", "/data"}: true, {"/var/lib/app/db/x", "/x"}: true, {"/var/lib", "/data"}: true,
 		{"/var/lib", "/var/lib"}: false, {"/", "/host"}: false, {"/var/lib/app/db2", "/data"}: false, {"", "/tmp"}: false,
 	} {
-		if MountReaches(mount[0], mount[1], "/var/lib/app/db") != want {
+		if m := (Mount{mount[0], mount[1], true}); m.Reaches("/var/lib/app/db", false) != want || m.Reaches("/var/lib/app/db", true) != want {
 			t.Errorf("%q was misjudged", mount)
+		}
+	}
+	for mount, want := range map[[2]string][2]bool{
+		{"/var/lib", "/host/var/lib"}: {false, false}, {"/var/lib", "/data"}: {true, false}, {"/var/lib/app", "/host/var/lib/app"}: {true, true},
+	} {
+		if m := (Mount{mount[0], mount[1], false}); want != [2]bool{m.Reaches("/var/lib/app/db", false), m.Reaches("/var/lib/app/db", true)} {
+			t.Errorf("%q, read-only, was misjudged", mount)
+		}
+	}
+}
+
+func TestAReadOnlyViewOfACommonDirectoryOwnsNothingInIt(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	for _, c := range []struct {
+		mode                              string
+		common, prefixed, arrives, leaves bool
+	}{
+		{"ro", true, true, true, true}, {"ro", true, false, true, false}, {"rw", true, true, false, false}, {"ro", false, true, false, false},
+	} {
+		for end, moves := range []bool{c.leaves, c.arrives} {
+			a, b := pair(t, Tree{Kind: Bind})
+			dir, point := fill(t, filepath.Dir([]string{fill(t, a.dir, "db", "one"), b.dir}[end])), t.TempDir()
+			if c.common {
+				watchedPaths, commonDirs = append(watchedPaths, dir), append(commonDirs, dir)
+			}
+			if c.prefixed {
+				point = fill(t, point+dir)
+			}
+			_, stop := linger(t, &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}, "mount --bind -o "+c.mode+" "+dir+" "+point)
+			if err := carry(t, a, b); !moves {
+				refused(t, err, "the container of")
+			} else if err != nil {
+				t.Errorf("%+v at end %d: %v", c, end, err)
+			}
+			stop()
 		}
 	}
 }

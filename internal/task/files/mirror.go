@@ -22,6 +22,8 @@ type name struct {
 	mine    bool // the task changes it, or may
 	// compared says that it is not copied: the target must have its equal.
 	compared bool
+	// optional says that it is a log which the program has never opened, so the target may keep its own.
+	optional bool
 	// kept is the last round that had nothing to do for it.
 	kept uint64
 }
@@ -31,9 +33,15 @@ type fileKey struct {
 	inode
 	mount uint64
 	kind  uint32
+	// optional makes a file new once the program opens it, since the target may have dropped what was sent.
+	optional bool
 }
 
-func (n *name) key() fileKey { return fileKey{n.inode, n.mount, n.kind()} }
+func (n *name) key() fileKey { return fileKey{n.inode, n.mount, n.kind(), n.optional} }
+
+func (n *name) flags(sent *copied) flags {
+	return flagIf(sent == nil, flagFresh) | flagIf(n.optional, flagOptional)
+}
 
 // keep reports whether a name is as the target has it, and no other can depend on it. Nearly all are.
 func (p *pass) keep(n *name) bool {
@@ -89,7 +97,7 @@ func (p *pass) mirror(names []*name) error {
 	}
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(stale))) {
 		if old := stale[path]; old.mode != 0 && !old.channel.silent {
-			p.put(old.channel, message{op: opRemove, path: old.rel})
+			p.put(old.channel, message{op: opRemove, flags: flagIf(old.optional, flagOptional), path: old.rel})
 		}
 		delete(p.names, path)
 	}
@@ -140,6 +148,9 @@ func (p *pass) link(n, to *name) {
 func (p *pass) send(n *name, homes map[fileKey]*name, updated map[fileKey]bool) error {
 	key, old := n.key(), p.names[n.path]
 	switch {
+	case n.compared && old == nil && n.optional:
+		p.put(n.channel, message{op: opExpect, names: []string{n.rel}})
+		return nil
 	case n.compared && old == nil:
 		return p.sendHash(n)
 	case n.mode == 0:
@@ -210,7 +221,7 @@ func (p *pass) sendNode(n *name, s spot, old *copied) error {
 		return errOvertaken
 	}
 	if old == nil || !old.equal(c.attrs) {
-		p.put(n.channel, message{op: opNode, flags: flagIf(old == nil, flagFresh), path: n.rel, other: c.target, attrs: c.attrs})
+		p.put(n.channel, message{op: opNode, flags: n.flags(old), path: n.rel, other: c.target, attrs: c.attrs})
 	}
 	p.files[n.key()] = c
 	return nil
@@ -272,7 +283,7 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	put := func(m message) {
 		if !opened {
 			opened = true
-			p.put(n.channel, message{op: opFile, flags: flagIf(old == nil, flagFresh) | flagIf(n.mine, flagMine), path: n.rel, offset: now.stored, attrs: c.attrs})
+			p.put(n.channel, message{op: opFile, flags: n.flags(old) | flagIf(n.mine, flagMine), path: n.rel, offset: now.stored, attrs: c.attrs})
 		}
 		p.put(n.channel, m)
 	}

@@ -78,6 +78,16 @@ func locate(m *mountinfo.Info, path string) location {
 	return location{m.Major, m.Minor, filepath.Join(m.Root, rest)}
 }
 
+// pathsTo returns a location's path in each mount that has it.
+func (t mountTable) pathsTo(l location) (paths []string) {
+	for _, m := range t {
+		if rest, ok := below(l.path, m.Root); ok && m.Major == l.major && m.Minor == l.minor {
+			paths = append(paths, filepath.Join(m.Mountpoint, rest))
+		}
+	}
+	return paths
+}
+
 func (l location) within(outer location) bool {
 	return l.major == outer.major && l.minor == outer.minor && within(l.path, outer.path)
 }

@@ -31,6 +31,8 @@ var (
 	// Among those, dataDirs may hold a program's data, and settingsDirs what it needs in order to start.
 	dataDirs     = []string{"/usr/local/var", "/var/cache"}
 	settingsDirs = []string{"/etc", "/usr/local/etc"}
+	// Each machine has its own files in logDir, under the same names.
+	logDir = "/var/log"
 	// A link to one of scratchDirs, or of temporaryDirs, is taken to mean the machine's.
 	scratchDirs   = []string{"/", "/var/log", "/var/tmp"}
 	temporaryDirs = []string{"/tmp", "/dev/shm", "/tmp/hsperfdata_*"}
@@ -171,7 +173,9 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 	p.addHolds(h, holds)
 	used := maps.Clone(h.dirs)
 	p.own = p.ownDirs(h)
+	p.unopened = map[string]bool{}
 	for path := range p.linked {
+		p.unopened[path] = h.use(path) == 0
 		h.add(filepath.Dir(path), filepath.Base(path), read)
 	}
 	if p.task.Cold {

@@ -167,6 +167,42 @@ func TestWhatALinkInAVolumeLeadsToIsCarriedOrRefused(t *testing.T) {
 	p.expect("b", "db/table", "rows", "db/small", "rows")
 }
 
+func TestALinkedLogGivesWayToTheTargetsUntilItIsOpened(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "db", "db/", "", "log", "a's", "web/log", "a's")
+	must(t, os.Symlink("../log", p.common+"/db/log"), os.Symlink("../web/log", p.common+"/db/web"))
+	fill(t, p.dir("b"), "log", "b's own", "web/log", "b's own")
+	refused(t, p.move("b"), "differs") // as yet they are no logs
+	logDir = p.common
+
+	m := begin(p.at, p.site("b"))
+	for _, change := range []func(){
+		func() { fill(t, p.dir("a"), "log", "a's, and more") },
+		func() { must(t, os.Rename(fill(t, p.dir("a"), "next", "a's next")+"/next", p.dir("a")+"/log")) },
+	} {
+		must(t, m.step(false))
+		change()
+	}
+	must(t, m.step(true))
+	m.commit(t)
+	p.at = m.to
+	p.expect("b", "db/log", "b's own", "db/web", "b's own")
+
+	refused(t, p.move("c"), "lacks")
+	fill(t, p.dir("c"), "web/log", "c's")
+	must(t, p.move("c"))
+	p.expect("c", "db/log", "b's own", "db/web", "c's")
+
+	m = begin(p.at, p.site("a"))
+	must(t, m.step(false))
+	p.run("printf ', and mine' >>db/log")
+	refused(t, m.step(true), "the target has another")
+	m.abort(t)
+	p.expect("a", "log", "a's next")
+}
+
 func TestAColdMoveNeedsTheProgramsSettingsAndTakesAllThatItSaves(t *testing.T) {
 	if !isolated(t) {
 		return

@@ -42,6 +42,7 @@ type Receiver struct {
 	bells    []*os.File
 	arrived  map[string]*arrived // by path
 	hidden   map[string]string   // the paths that files have until they are published, by their own
+	declined map[string]bool     // optional files of which the machine has its own
 	asides   map[uint64]string   // by mount
 	file     *incoming
 	rounds   uint64 // that have ended
@@ -112,11 +113,11 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
-		arrived: map[string]*arrived{}, asides: map[uint64]string{}, hidden: map[string]string{},
+		arrived: map[string]*arrived{}, asides: map[uint64]string{}, hidden: map[string]string{}, declined: map[string]bool{},
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(), synced: coarseNow(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
-		r.seen = &users{task: task, later: r.rounds > 0}
+		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
 		return r.seen, r.seen.lookAtAll(nil)
 	})
 	return r
@@ -219,7 +220,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 			return obstacle("mount those files by one path", "%s does not lead to %s on the target, as it does on the source", m.other, filepath.Join(p.path, m.path))
 		}
 		return nil
-	case p.shared:
+	case p.shared || r.declines(p, m):
 		if m.op == opFile {
 			r.file = new(incoming)
 		}
@@ -230,6 +231,19 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		return obstacle("give the target the same layout, or choose another host", "a symbolic link or a mount is in the way on the target: %v", err)
 	}
 	return err
+}
+
+// declines reports whether a message is about an optional file of which the machine keeps its own.
+func (r *Receiver) declines(p *place, m message) bool {
+	if !m.flags.has(flagOptional) {
+		return false
+	}
+	path := filepath.Join(p.path, m.path)
+	if m.flags.has(flagFresh) {
+		now, err := lstat(path)
+		r.declined[path] = err == nil && !now.isDir() && r.left[path].stamp != stampOf(now)
+	}
+	return r.declined[path]
 }
 
 func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error {

@@ -108,9 +108,10 @@ type pass struct {
 	began    time.Time
 	pids     []int
 	mounts   mountTable
-	own      []string       // a program's directories
-	writable map[inode]bool // has all that the task's processes hold
-	mapped   map[inode]bool // for writing
+	own      []string        // a program's directories
+	unopened map[string]bool // those of linked that it has not used itself
+	writable map[inode]bool  // has all that the task's processes hold
+	mapped   map[inode]bool  // for writing
 	mappers  map[inode][]int
 	looked   bool  // for other users
 	unseen   error // by that look
@@ -357,6 +358,7 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 				continue // it is no file that the program has removed
 			}
 			n.compared = c.flags.has(flagPartial) && !n.mine && e.isRegular() && (e.size > maxCopiedInput || c.installed)
+			n.optional = c.flags.has(flagPartial) && p.unopened[e.path] && e.links == 1 && within(e.path, logDir)
 			if e.kind() == unix.S_IFLNK && !c.flags.has(flagPartial) && !p.knows(n) {
 				if err := p.checkLink(e.path); err != nil {
 					return nil, err
@@ -401,15 +403,17 @@ func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 	if p.looked = true; p.unseen != nil {
 		return p.unseen
 	}
-	if !c.flags.has(flagPartial) {
-		if who := cmp.Or(p.users.sharer(c.path, c.flags), p.users.supplier(c.path)); who != "" {
-			return obstacle(remedyShare, "%s also uses %s", who, c.path)
-		}
-	}
 	for _, n := range names {
-		if who := p.users.rival(n.path, n.status, n.mine); who != "" {
+		if who := p.users.rival(n.path, n.status, n.mine); who != "" && !n.optional {
 			return obstacle(remedyShare, "%s also uses %s", who, n.path)
 		}
+	}
+	if c.flags.has(flagPartial) {
+		return nil
+	} else if who := cmp.Or(p.users.mounter(c.path, c.flags), p.users.supplier(c.path)); who != "" {
+		return obstacle(remedyShare, "%s also uses %s", who, c.path)
+	} else if who := p.users.declarer(c.path); who != "" {
+		return obstacle(remedyShare+"; if programs only read them, install them on each host and leave out --volume", "%s also uses %s", who, c.path)
 	}
 	return nil
 }

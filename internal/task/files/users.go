@@ -97,6 +97,8 @@ type users struct {
 	expires time.Time
 	// later says that the move's own helpers may have mounted the task's files by now.
 	later bool
+	// arrival says that the task is coming, so nobody here depends on its files yet.
+	arrival bool
 }
 
 // A fileID tells a file from an earlier one with its inode.
@@ -113,6 +115,8 @@ type foreignMount struct {
 	writes bool
 	// point is set if that is the machine's own path to them.
 	point string
+	// watches is as in [Mount.watches], and common says that it is of a directory which is nobody's own.
+	watches, common bool
 }
 
 var (
@@ -240,6 +244,10 @@ func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
 		} else if shows(m.Mountpoint, found.location) {
 			found.point = m.Mountpoint
 		}
+		for _, path := range u.table.pathsTo(found.location) {
+			found.watches = found.watches || Mount{path, m.Mountpoint, found.writes}.watches()
+			found.common = found.common || matchesAny(commonDirs, path)
+		}
 		if !matchesAny(installedPaths, found.point) {
 			u.mounts[found] = "the container of " + who
 		}
@@ -249,11 +257,21 @@ func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
 
 // sharer returns who else owns a region's path, a part of it, or a directory above it. The path has no links, and need not exist.
 func (u *users) sharer(path string, region flags) string {
+	return cmp.Or(u.declarer(path), u.mounter(path, region))
+}
+
+// declarer is sharer among programs. Their past does not count, since any may yet write to its volume.
+func (u *users) declarer(path string) string {
 	for theirs, peer := range u.peers {
 		if dir, whole := strings.CutSuffix(theirs, allBelow); whole && dir != "" && overlap(dir, path) {
 			return "task " + peer.task
 		}
 	}
+	return ""
+}
+
+// mounter is sharer among containers.
+func (u *users) mounter(path string, region flags) string {
 	_, s, err := nearest(path)
 	if err != nil { // as the copy will find
 		return ""
@@ -261,7 +279,7 @@ func (u *users) sharer(path string, region flags) string {
 	at := locate(u.table.of(s), path)
 	for m, who := range u.mounts {
 		// A runtime's own storage is seen by the machine's plugins too.
-		watches := m.point != "" && (region.has(flagPrivate) || slices.Contains(watchedPaths, m.point))
+		watches := m.watches || m.point != "" && region.has(flagPrivate) || u.arrival && m.common && !m.writes
 		if (m.writes || !region.has(flagReadOnly)) && (m.within(at) || at.within(m.location) && !watches) {
 			return who
 		}
@@ -269,10 +287,22 @@ func (u *users) sharer(path string, region flags) string {
 	return ""
 }
 
-// MountReaches reports whether a container that mounts source at dest would share any of the files at a path. No path has links.
-func MountReaches(source, dest, path string) bool {
-	watches := source == "/" || source == dest && (slices.Contains(watchedPaths, dest) || matchesAny(installedPaths, dest))
-	return filepath.IsAbs(source) && (within(source, path) || within(path, source) && !watches)
+// A Mount shows a container the machine's Source, which has no links, at Dest.
+type Mount struct {
+	Source, Dest string
+	Writes       bool
+}
+
+// watches reports whether it has one of watchedPaths at its own path, or read-only below a prefix such as /host.
+func (m Mount) watches() bool {
+	return slices.Contains(watchedPaths, m.Source) && (m.Dest == m.Source || !m.Writes && strings.HasSuffix(m.Dest, m.Source))
+}
+
+// Reaches reports whether its container would share any of a task's files at a path with no links, which may be arriving.
+func (m Mount) Reaches(path string, arriving bool) bool {
+	watches := m.Source == "/" || m.watches() || m.Source == m.Dest && matchesAny(installedPaths, m.Dest) ||
+		arriving && !m.Writes && matchesAny(commonDirs, m.Source)
+	return filepath.IsAbs(m.Source) && (within(m.Source, path) || within(path, m.Source) && !watches)
 }
 
 // supplier returns a program that has changed any name in a directory, though the file may have gone.

@@ -64,6 +64,7 @@ const (
 	flagFresh                      // one that is sent from its beginning
 	flagFinal                      // the task has stopped or, in a journal, the file is not being written
 	flagReserved                   // a file whose holes have room allocated; release 0.5 knows no other way to say so
+	flagOptional                   // one for which any that the target has will do; release 0.5 wants an equal one
 )
 
 func (f flags) has(other flags) bool { return f&other != 0 }

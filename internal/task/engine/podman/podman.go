@@ -265,7 +265,7 @@ func (c container) obstacle(n *transit.Note, others []container) error {
 	for _, other := range others {
 		if slices.Contains(other.Dependencies, c.ID) || c.Pod != "" && other.Pod == c.Pod {
 			return fmt.Errorf("container %s would be left without %s, and cannot move with it unless perch-runc runs it in that network namespace", other.Name, c.Name)
-		} else if dir := c.sharesLocalBind(other); dir != "" {
+		} else if dir := c.sharesLocalBind(other, false); dir != "" {
 			return fmt.Errorf("container %s mounts %s too, and would be left with a stale copy", other.Name, dir)
 		}
 	}

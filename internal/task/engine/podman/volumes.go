@@ -73,9 +73,11 @@ func (v volume) userAmong(containers []container) string {
 var localDisks = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */}
 
 // sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some or all of.
-func (c container) sharesLocalBind(other container) string {
+func (c container) sharesLocalBind(other container, arriving bool) string {
 	for _, m := range c.Mounts {
-		within := func(o mount) bool { return files.MountReaches(resolve(o.Source), o.Destination, resolve(m.Source)) }
+		within := func(o mount) bool {
+			return files.Mount{Source: resolve(o.Source), Dest: o.Destination, Writes: o.RW}.Reaches(resolve(m.Source), arriving)
+		}
 		if m.Type != "bind" || !m.RW || other.State.Status == "running" || !slices.ContainsFunc(other.Mounts, within) {
 			continue
 		}
@@ -98,7 +100,7 @@ func (e Engine) checkBinds(ctx context.Context, n *transit.Note, arriving []reco
 	}
 	others, err := e.others(ctx, n)
 	for _, other := range others {
-		if dir := task.sharesLocalBind(other); dir != "" {
+		if dir := task.sharesLocalBind(other, true); dir != "" {
 			return fmt.Errorf("the target's container %s mounts %s too", other.Name, dir)
 		}
 	}
