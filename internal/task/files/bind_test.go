@@ -68,6 +68,26 @@ func TestAFileThatTheTargetHadIsNeverWritten(t *testing.T) {
 	}
 }
 
+func TestAPlainCopyThatTheTargetHadIsNeverWritten(t *testing.T) {
+	for changer, want := range []string{"one", "changed"} {
+		a, b := pair(t, Tree{Kind: Bind})
+		dirs := []string{fill(t, a.dir, "db", "one"), fill(t, b.dir, "db", "one")}
+		shell(t, b.dir, "touch -d 2020-01-01 db")
+		m := begin(a, b)
+		must(t, m.step(false))
+		if fill(t, dirs[changer], "db", "changed"); changer == 0 {
+			must(t, m.step(true)) // since the task's own has taken its place
+			alike(t, contents(t, a.dir), contents(t, b.dir))
+		} else {
+			refused(t, m.step(true), "/db")
+		}
+		m.abort(t)
+		if got, err := os.ReadFile(b.dir + "/db"); string(got) != want {
+			t.Errorf("the abort left %q (%v), want %q", got, err, want)
+		}
+	}
+}
+
 func TestSharedFilesAreLeftAlone(t *testing.T) {
 	a, b := pair(t, Tree{Kind: Bind})
 	b.enter = a.enter

@@ -30,6 +30,21 @@ func eachQuietEdit(t *testing.T, test func(t *testing.T, edit func(path string))
 	}
 }
 
+// eachEditedCopy is eachQuietEdit for a twin on the target, which is borrowed, and for a copy with another time, which is replaced.
+func eachEditedCopy(t *testing.T, test func(t *testing.T, edit func(path string), seed func(from, to string))) {
+	for name, twin := range map[string]bool{"twin": true, "plain": false} {
+		t.Run(name, func(t *testing.T) {
+			eachQuietEdit(t, func(t *testing.T, edit func(string)) {
+				test(t, edit, func(from, to string) {
+					if shell(t, "/", "cp -a "+from+" "+to); !twin {
+						shell(t, "/", "find "+to+" -type f -exec touch -d 2020-01-01 {} +")
+					}
+				})
+			})
+		})
+	}
+}
+
 func TestAQuietEditRefusesAMoveBack(t *testing.T) {
 	eachQuietEdit(t, func(t *testing.T, edit func(string)) {
 		for _, name := range []string{"/sub/db", "/sub"} {
@@ -46,11 +61,11 @@ func TestAQuietEditRefusesAMoveBack(t *testing.T) {
 }
 
 func TestACrashSparesAQuietEdit(t *testing.T) {
-	eachQuietEdit(t, func(t *testing.T, edit func(string)) {
+	eachEditedCopy(t, func(t *testing.T, edit func(string), seed func(from, to string)) {
 		for _, name := range []string{"/sub/db", "/sub", "/borrowed"} {
 			a, b := pair(t, Tree{Kind: Bind})
 			fill(t, a.dir, "sub/db", "one", "borrowed", "two")
-			shell(t, a.dir, "cp -a borrowed "+fill(t, b.dir))
+			seed(a.dir+"/borrowed", fill(t, b.dir))
 			m := begin(a, b)
 			must(t, m.step(false), m.step(true), m.sender.Left(true))
 			edit(b.dir + name)
@@ -63,11 +78,11 @@ func TestACrashSparesAQuietEdit(t *testing.T) {
 }
 
 func TestAQuietEditOfABorrowedFileAbortsTheMove(t *testing.T) {
-	eachQuietEdit(t, func(t *testing.T, edit func(string)) {
+	eachEditedCopy(t, func(t *testing.T, edit func(string), seed func(from, to string)) {
 		for _, old := range []bool{false, true} {
 			a, b := pair(t, Tree{Kind: Bind})
 			fill(t, a.dir, "db", "one")
-			shell(t, a.dir, "cp -a . "+b.dir)
+			seed(a.dir+"/.", b.dir)
 			m := begin(a, b)
 			if old {
 				m.receiver.began = m.receiver.began.Add(2 * coarsest)
