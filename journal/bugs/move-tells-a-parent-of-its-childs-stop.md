@@ -17,4 +17,4 @@ This is done before the dump, so that a target of 0.5 never gets the signal, and
 
 **Tests.** `TestStateIsCarried` (`handling_parent`, `reading_parent`, `bereaved_parent`), the script, and `holds-parent-that-stops-with-its-child`.
 
-**Cost.** Each parent is visited three times in the freeze. A parent with a zombie that it knew of may get one more `SIGCHLD` for it. A blocked stop signal that was sent to one thread is still discarded.
+**Cost.** Each parent is visited three times in the freeze. A blocked stop signal that was sent to one thread is still discarded.

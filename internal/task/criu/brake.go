@@ -109,7 +109,8 @@ func (b *brake) load() error {
 // apply stops a tree and settles it. Whatever happens, mend and release must follow.
 func (b *brake) apply(tree *Tree) error {
 	tree.brake = b
-	if err := cmp.Or(b.stop(tree.Root), tree.settle()); err != nil {
+	told, err := listZombies(tree.Root)
+	if err := cmp.Or(err, b.stop(tree.Root), tree.settle()); err != nil {
 		return err
 	}
 	stamp.At("source: stopped")
@@ -126,7 +127,7 @@ func (b *brake) apply(tree *Tree) error {
 	}
 	if err := jobs.Wait(); err != nil {
 		return err
-	} else if err := hideStops(tree.Root, b.holds); err != nil {
+	} else if err := hideStops(tree.Root, b.holds, told); err != nil {
 		return err
 	}
 	return tree.eachProcess(func(pid int, _ status) error {

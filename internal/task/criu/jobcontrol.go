@@ -31,8 +31,28 @@ func eachFamily(root int, visit func(pid int, s status, children []child) (child
 	})
 }
 
-// hideStops is for a tree that has just been stopped.
-func hideStops(root int, held func(pid int) bool) error {
+// A zombie has ended, and its parent has yet to collect it.
+type zombie struct{ parent, ownID int }
+
+func listZombies(root int) (all []zombie, _ error) {
+	pids, err := tree(root)
+	for _, pid := range pids {
+		s, unread := readStatus(pid)
+		if err = cmp.Or(err, unread); s.ended {
+			all = append(all, zombie{s.parent, s.ownID})
+		}
+	}
+	return all, err
+}
+
+// hideRestoredStops is for a tree that has just been restored, with any signal that waited at the source.
+func hideRestoredStops(root int, held func(pid int) bool) error {
+	told, err := listZombies(root)
+	return cmp.Or(err, hideStops(root, held, told))
+}
+
+// hideStops is for a tree that has just been stopped. told has its zombies from before that, whose signals no stop can have hidden.
+func hideStops(root int, held func(pid int) bool, told []zombie) error {
 	return eachFamily(root, func(pid int, s status, children []child) (c child, err error) {
 		if pid != root {
 			var tids []int
@@ -41,15 +61,16 @@ func hideStops(root int, held func(pid int) bool) error {
 				_, err = callOf(tids[i]) // which waits until the thread has told the parent, and left its processor
 			}
 		}
-		return child{ownID: s.ownID, held: held(pid)}, cmp.Or(err, takeNews(pid, s.ownID, children))
+		return child{ownID: s.ownID, held: held(pid)}, cmp.Or(err, takeNews(pid, s.ownID, children, told))
 	})
 }
 
 // continueTree continues those processes of a stopped tree that the move holds.
 func continueTree(root int, held func(pid int) bool) error {
+	told, _ := listZombies(root) // or a parent hears of one again, which is better than to stay stopped
 	return eachFamily(root, func(pid int, s status, children []child) (child, error) {
 		c := child{s.ownID, held(pid), held(pid)}
-		if _ = takeNews(pid, s.ownID, children); !c.held { // or it hears of them, which is better than to stay stopped
+		if _ = takeNews(pid, s.ownID, children, told); !c.held { // or it hears of them, which is better than to stay stopped
 			return c, nil
 		}
 		if pid == root || trace.Continue(pid) != nil {
@@ -96,7 +117,7 @@ type childInfo struct {
 }
 
 // takeNews takes from a stopped process what it has been told of the children that the move has held.
-func takeNews(pid, ownID int, children []child) error {
+func takeNews(pid, ownID int, children []child, told []zombie) error {
 	if !slices.ContainsFunc(children, func(c child) bool { return c.held }) {
 		return nil
 	}
@@ -118,7 +139,7 @@ func takeNews(pid, ownID int, children []child) error {
 		}
 		info := taken.Info
 		if (info.Code == stopped || info.Code == continued) && slices.ContainsFunc(children, func(c child) bool { return c.held && c.ownID == int(info.Child) }) {
-			info = otherNews(g, children) // since one waiting signal stands for all that follow it
+			info = otherNews(g, pid, children, told) // since one waiting signal stands for all that follow it
 		}
 		if info.Signal != 0 {
 			_, err = g.CallWith(&info, unix.SYS_RT_SIGQUEUEINFO, uint64(ownID), uint64(unix.SIGCHLD), trace.Data)
@@ -132,13 +153,23 @@ func takeNews(pid, ownID int, children []child) error {
 }
 
 // otherNews returns a child's end or stop that the move has not caused, and that its parent has yet to collect.
-func otherNews(parent trace.Guest, children []child) (info childInfo) {
+func otherNews(parent trace.Guest, pid int, children []child, told []zombie) (info childInfo) {
 	ask := func(kind, id, what uint64) {
 		if info.Signal == 0 {
 			_, _ = parent.CallWith(&info, unix.SYS_WAITID, kind, id, trace.Data, what|unix.WNOHANG|unix.WNOWAIT|unix.WALL) // or there is no such child
 		}
 	}
 	ask(unix.P_ALL, 0, unix.WEXITED)
+	if info.Signal != 0 && slices.Contains(told, zombie{pid, int(info.Child)}) {
+		if now, err := listZombies(pid); err == nil { // or a signal too many is better than one too few
+			info = childInfo{}
+			for _, z := range now {
+				if z.parent == pid && !slices.Contains(told, z) {
+					ask(unix.P_PID, uint64(z.ownID), unix.WEXITED)
+				}
+			}
+		}
+	}
 	for _, c := range children {
 		if c.continued || !c.held {
 			ask(unix.P_PID, uint64(c.ownID), unix.WSTOPPED)

@@ -156,15 +156,23 @@ func checkMappedLocks(tree Tree) error {
 
 // takeMappedLocks maps each file again, through an open file that has the lock.
 func takeMappedLocks(s subject, all []mappedLock) error {
+	mappings, err := precopy.Mappings(s.pid)
+	if err != nil {
+		return err
+	}
 	return trace.Visit(s.pid, func(g trace.Guest) (err error) {
 		for i := 0; i < len(all) && err == nil; i++ {
-			err = all[i].take(g, procPath(s.pid, fmt.Sprintf("map_files/%x-%x", all[i].Start, all[i].End)))
+			at := slices.IndexFunc(mappings, func(m precopy.Mapping) bool { return m.Meets(all[i].Span) })
+			if at < 0 {
+				return errors.New("the copy lacks the mapping")
+			}
+			err = all[i].take(g, mappings[at], procPath(s.pid, fmt.Sprintf("map_files/%x-%x", all[i].Start, all[i].End)))
 		}
 		return err
 	})
 }
 
-func (l mappedLock) take(g trace.Guest, link string) error {
+func (l mappedLock) take(g trace.Guest, old precopy.Mapping, link string) error {
 	access, how := os.O_RDONLY, uint64(unix.LOCK_SH)
 	if opened, err := os.Lstat(link); err == nil && opened.Mode()&unix.S_IWUSR != 0 {
 		access = os.O_RDWR
@@ -181,7 +189,24 @@ func (l mappedLock) take(g trace.Guest, link string) error {
 			name, _ := os.Readlink(link)
 			return fmt.Errorf("%w (%w)", lockRefused(name), err)
 		}
-		_, err := g.Call(unix.SYS_MMAP, l.Start, l.Size(), l.Protection, unix.MAP_SHARED|unix.MAP_FIXED, theirs, l.Offset)
-		return err
+		return l.replace(g, old, theirs)
 	}), file.Close())
+}
+
+// replace maps a descriptor over the mapping that CRIU has made, with that one's settings.
+func (l mappedLock) replace(g trace.Guest, old precopy.Mapping, fd uint64) error {
+	flags := uint64(unix.MAP_SHARED | unix.MAP_FIXED)
+	if old.InMemory() {
+		flags |= unix.MAP_LOCKED
+		if _, err := g.Call(unix.SYS_MUNLOCK, l.Start, l.Size()); err != nil { // or both would count against its limit
+			return err
+		}
+	}
+	_, err := g.Call(unix.SYS_MMAP, l.Start, l.Size(), l.Protection, flags, fd, l.Offset)
+	for _, advice := range old.Advice() {
+		if err == nil {
+			_, err = g.Call(unix.SYS_MADVISE, l.Start, l.Size(), advice)
+		}
+	}
+	return err
 }

@@ -342,7 +342,7 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	if images.early.Wait(); !sibling {
 		p.endCRIU() // which leaves the program to the supervisor
 	}
-	return note.Root, cmp.Or(unadopted, hideStops(note.Root, allBut(p.stopped)), setLastPID(max(note.LastPID, reservedPIDs)))
+	return note.Root, cmp.Or(unadopted, hideRestoredStops(note.Root, allBut(p.stopped)), setLastPID(max(note.LastPID, reservedPIDs)))
 }
 
 func (p *Program) mend(ctx context.Context, _ mover.Task) ([]sleep, error) {

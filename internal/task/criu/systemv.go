@@ -2,6 +2,7 @@ package criu
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -108,15 +109,24 @@ func setUndos(s subject, all []hidden.Undo) error {
 
 // raiseAndLower leaves a semaphore's value as it is, and its process with an adjustment.
 func raiseAndLower(g trace.Guest, u hidden.Undo) error {
-	const undo = 0x1000 // SEM_UNDO
+	const undo = 0x1000  // SEM_UNDO
+	const most = 1 << 14 // half of a semaphore's range, so there is room for it either above any value or below
 	type operation struct{ Number, Change, Flags int16 }
-	by := max(u.Adjustment, -u.Adjustment, 1)
-	both := [2]operation{{u.Number, by, unix.IPC_NOWAIT}, {u.Number, -by, unix.IPC_NOWAIT}}
-	if u.Adjustment < 0 {
-		both[0].Flags |= undo
-	} else if u.Adjustment > 0 {
-		both[1].Flags |= undo
+	for left := u.Adjustment; ; {
+		step := min(max(left, -most), most)
+		by := max(step, -step, 1)
+		raise, lower := operation{u.Number, by, unix.IPC_NOWAIT}, operation{u.Number, -by, unix.IPC_NOWAIT}
+		if step < 0 {
+			raise.Flags |= undo
+		} else if step > 0 {
+			lower.Flags |= undo
+		}
+		_, err := g.CallWith(&[2]operation{raise, lower}, unix.SYS_SEMOP, uint64(u.Set), trace.Data, 2)
+		if errors.Is(err, unix.ERANGE) {
+			_, err = g.CallWith(&[2]operation{lower, raise}, unix.SYS_SEMOP, uint64(u.Set), trace.Data, 2)
+		}
+		if left -= step; err != nil || left == 0 {
+			return err
+		}
 	}
-	_, err := g.CallWith(&both, unix.SYS_SEMOP, uint64(u.Set), trace.Data, 2)
-	return err
 }

@@ -109,6 +109,21 @@ static int bereaved_parent(void) {
 	return sigtimedwait(&set, &info, &(struct timespec){0}) > 0 && info.si_pid == child && info.si_code == CLD_EXITED && info.si_status == 7;
 }
 
+static int told_parent(void) {
+	sigset_t set = only(SIGCHLD);
+	if (!fork()) rest();
+	if (!fork()) _exit(0);
+	sigwaitinfo(&set, 0);
+	await_move();
+	return !pending(SIGCHLD);
+}
+
+static int unused_signal(void) {
+	only(SIGSTKFLT), kill(getpid(), SIGSTKFLT);
+	await_move();
+	return pending(SIGSTKFLT);
+}
+
 static int odd_signals(void) {
 	only(SIGTSTP), kill(getpid(), SIGTSTP), signal(SIGTRAP, SIG_IGN);
 	await_move();
@@ -222,6 +237,18 @@ static int flocked(int closed) {
 static int open_flock(void) { return flocked(0); }
 
 static int closed_flock(void) { return flocked(1); }
+
+static int advised_flock(void) {
+	static char maps[1 << 16];
+	int fd = new_file();
+	char *at = mmap(0, 4096, RW, MAP_SHARED, fd, 0);
+	if (flock(fd, LOCK_EX) || close(fd) || madvise(at, 4096, MADV_DONTFORK) || madvise(at, 4096, MADV_DONTDUMP) || mlock(at, 4096)) abort();
+	await_move();
+	fd = open("/proc/self/smaps", O_RDONLY);
+	for (int n, size = 0; (n = read(fd, maps + size, sizeof maps - 1 - size)) > 0;) size += n;
+	char *flags = strtok(strstr(strstr(maps, "/run/file"), "VmFlags"), "\n");
+	return strstr(flags, " dc") && strstr(flags, " dd") && strstr(flags, " lo");
+}
 
 static long milliseconds(clockid_t clock) {
 	struct timespec t;
@@ -392,6 +419,9 @@ int main(int count, char **words) {
 	HABIT(handling_parent);
 	HABIT(reading_parent);
 	HABIT(bereaved_parent);
+	HABIT(told_parent);
+	HABIT(unused_signal);
+	HABIT(advised_flock);
 	HABIT(odd_signals);
 	HABIT(settings);
 	HABIT(counters);

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -45,12 +46,14 @@ var flagNames = []struct {
 	{"ss", shadowStack}, {"dp", droppable},
 }
 
+var adviceByName = map[string]int{
+	"sr": unix.MADV_SEQUENTIAL, "rr": unix.MADV_RANDOM, "dc": unix.MADV_DONTFORK, "wf": unix.MADV_WIPEONFORK,
+	"dd": unix.MADV_DONTDUMP, "hg": unix.MADV_HUGEPAGE, "nh": unix.MADV_NOHUGEPAGE, "mg": unix.MADV_MERGEABLE,
+}
+
 // checkFlags fails if this kernel has given one of them another bit.
 func (k *kernel) checkFlags() error {
-	advice := []int{
-		unix.MADV_SEQUENTIAL, unix.MADV_RANDOM, unix.MADV_DONTFORK, unix.MADV_WIPEONFORK, unix.MADV_DONTDUMP, unix.MADV_HUGEPAGE,
-		unix.MADV_NOHUGEPAGE, unix.MADV_MERGEABLE,
-	}
+	advice := slices.Sorted(maps.Values(adviceByName))
 	sample, err := unix.Mmap(-1, 0, len(advice)*page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE|unix.MAP_GROWSDOWN)
 	if err != nil {
 		return os.NewSyscallError("mmap", err)

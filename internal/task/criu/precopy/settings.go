@@ -63,6 +63,21 @@ type Mapping struct {
 	Offset          uint64
 	// Lockable is the kernel's address of its open file, if that one's inode has ever been locked.
 	Lockable uint64
+
+	flags areaFlags
+}
+
+// InMemory reports whether mlock keeps it there.
+func (m Mapping) InMemory() bool { return m.flags&locked != 0 }
+
+// Advice returns what madvise has been told of it.
+func (m Mapping) Advice() (all []uint64) {
+	for _, f := range flagNames {
+		if advice, is := adviceByName[f.name]; is && m.flags&f.flag != 0 {
+			all = append(all, uint64(advice))
+		}
+	}
+	return all
 }
 
 // Mappings lists a process's. Before Linux 6.1 it fails with [errors.ErrUnsupported].
@@ -74,7 +89,7 @@ func Mappings(pid int) (all []Mapping, err error) {
 	areas, err := k.areas.of(pid)
 	for _, a := range areas {
 		const keyShift, keyMask = 32, 15 // VM_PKEY_SHIFT
-		m := Mapping{Span: a.Span, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}
+		m := Mapping{Span: a.Span, flags: a.flags, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}
 		if m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page; a.locks != 0 {
 			m.Lockable = a.file
 		}

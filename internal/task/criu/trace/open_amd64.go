@@ -144,7 +144,7 @@ func (d *detour) divert(write func() []byte) error {
 		func() error { return access(unix.PtracePeekData, pid, d.at, d.saved) },
 		func() error { return access(unix.PtracePokeData, pid, d.at, code) },
 		func() error { return unix.PtraceSetRegs(pid, &regs) },
-		func() error { return ptraceWith(t, unix.PTRACE_SETSIGMASK, new(ourMask)) },
+		func() error { return ptraceWith(t, unix.PTRACE_SETSIGMASK, new(allSignals)) },
 	)
 }
 

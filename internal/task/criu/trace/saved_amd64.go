@@ -127,12 +127,17 @@ func (s *Saved) SaveAreas() error {
 }
 
 // CRIU blocks a thread's signals before it changes anything else, and unblocks them last. So do we. No program has
-// these masks, which therefore mark a thread that is in foreign code.
+// CRIU's mask, which therefore marks a thread that is in its code.
 const (
 	allSignals = math.MaxUint64 &^ uint64(1<<(unix.SIGKILL-1)|1<<(unix.SIGSTOP-1))
 	criusMask  = allSignals &^ (1 << (unix.SIGTRAP - 1))
-	ourMask    = allSignals &^ (1 << (unix.SIGSTKFLT - 1)) // which nothing sends
 )
+
+// isDiverted reports whether a thread has been sent into foreign code since its context was saved. A program may block
+// all signals as we do, but its thread is then where it was, or about to repeat its call.
+func (d *detour) isDiverted(c Context) bool {
+	return d.mask == criusMask || d.mask == allSignals && (c.Mask != allSignals || c.Regs.Rip-d.regs.Rip > CallSize)
+}
 
 // calling lets f make calls in the first thread, unless that can make none.
 func (s *Saved) calling(f func(*guest) error) error {
@@ -201,7 +206,7 @@ func RestoreThreads(all []Context) (diverted []int, err error) {
 	err = eachStopped(tids, func(d *detour) error {
 		c, t := all[0], d.thread
 		all = all[1:]
-		if d.mask == criusMask || d.mask == ourMask {
+		if d.isDiverted(c) {
 			diverted = append(diverted, c.Thread)
 		} else if !cutShort(d.regs, c.Regs) {
 			return nil
