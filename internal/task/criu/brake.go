@@ -51,6 +51,8 @@ type brakeNote struct {
 	Places  []usedPlace  `json:",omitempty"`
 	// Services are disconnected for the dump.
 	Services []service `json:",omitempty"`
+	// EOFs are the masters of pseudo-terminals whose end-of-file character the dump takes.
+	EOFs []int `json:",omitempty"`
 }
 
 // A usedSocket has the options that a dump changes.
@@ -89,6 +91,7 @@ func (b *brake) merge(n brakeNote) {
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
 		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
+		append(old.EOFs, n.EOFs...),
 	}
 }
 
@@ -109,8 +112,8 @@ func (b *brake) load() error {
 // apply stops a tree and settles it. Whatever happens, mend and release must follow.
 func (b *brake) apply(tree *Tree) error {
 	tree.brake = b
-	told, err := listZombies(tree.Root)
-	if err := cmp.Or(err, b.stop(tree.Root), tree.settle()); err != nil {
+	told, err := b.stopBetweenEvents(*tree)
+	if err := cmp.Or(err, tree.settle()); err != nil {
 		return err
 	}
 	stamp.At("source: stopped")
@@ -127,7 +130,30 @@ func (b *brake) apply(tree *Tree) error {
 	}
 	if err := jobs.Wait(); err != nil {
 		return err
-	} else if err := hideStops(tree.Root, b.holds, told); err != nil {
+	}
+	return b.hideStops(*tree, told)
+}
+
+// stopBetweenEvents tries again if the stop has left a watch with unread events, as when a child writes on after its parent
+// has stopped. It returns the zombies from before the last try.
+func (b *brake) stopBetweenEvents(tree Tree) ([]zombie, error) {
+	const tries, patience = 20, 500 * time.Millisecond
+	for left, began := tries-1, time.Now(); ; left-- {
+		told, err := listZombies(tree.Root)
+		if err := cmp.Or(err, b.stop(tree.Root)); err != nil || left <= 0 || time.Since(began) > patience || !haveEvents(tree.watches) {
+			return told, err
+		} else if err := b.hideStops(tree, told); err != nil {
+			return nil, err
+		} else if err := b.release(tree.Root); err != nil {
+			return nil, err
+		} else if !awaitRead(tree.watches) {
+			left = 0
+		}
+	}
+}
+
+func (b *brake) hideStops(tree Tree, told []zombie) error {
+	if err := hideStops(tree.Root, b.holds, told); err != nil {
 		return err
 	}
 	return tree.eachProcess(func(pid int, _ status) error {
@@ -387,7 +413,7 @@ func (n *brakeNote) restore(root int) error {
 	for _, s := range n.Services {
 		_ = borrow(n.PID, s.FD, func(fd int) error { return connectIn(Tree{Root: root, Container: true}, fd, s.Path) }) // or it has gone
 	}
-	return err
+	return cmp.Or(err, typeEOFs(subject{descriptor{pid: n.PID}, &hiddenView{tree: Tree{Root: root}}, nil}, n.EOFs))
 }
 
 // release continues the processes that were running.

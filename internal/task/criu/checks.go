@@ -46,7 +46,6 @@ var checks = []check{
 	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere"},
 	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
 	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
-	{at: held, tree: checkTerminalsRead},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles},

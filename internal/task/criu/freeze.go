@@ -147,7 +147,7 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 		stamp.At("source: descriptors listed")
 		if h.connections, err = takeConnections(*tree, images, &memory.screen); err != nil {
 			return err
-		} else if err := cmp.Or(f.check(f.task, []Tree{*tree}, held), tree.brake.noteSockets(*tree)); err != nil {
+		} else if err := cmp.Or(f.check(f.task, []Tree{*tree}, held), tree.brake.noteTerminals(*tree), tree.brake.noteSockets(*tree)); err != nil {
 			return err
 		}
 		h.services, h.reconnect, err = disconnectServices(*tree)

@@ -26,6 +26,7 @@ var processTraits = []trait{
 	newTrait("core dump filter", readDumpFilter, func(s subject, filter string) error { return s.writeProc("coredump_filter", "0x"+filter) }),
 	newTrait("ignored SIGTRAP", ignoresTraps, ignoreTraps),
 	newTrait("locks of mapped files", readMappedLocks, takeMappedLocks), // before the descriptors', which its close drops
+	newTrait("unread ends of file", readEOFs, typeEOFs),
 	newTrait("removed segments", readRemovedSegments, removeSegments),
 	newTrait("used semaphores", readUsedSets, useSets),
 	newTrait("semaphores to undo", readUndos, setUndos),

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -43,27 +42,6 @@ func checkNoHiddenFilter(tree Tree) error {
 			return errSourceFilter
 		}
 		return cmp.Or(view.err, err, unread)
-	})
-}
-
-// checkTerminalsRead fails if a pseudo-terminal has unread data. A dump would take that, and write it back as if it were new.
-func checkTerminalsRead(tree Tree) error {
-	view := &hiddenView{tree: tree}
-	return eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasSuffix(d.name, "/ptmx") && !strings.Contains(d.name, "/pts/") {
-			return nil
-		}
-		return d.borrow(func(fd int) error {
-			if checkNoTerminal(fd) == nil {
-				return nil
-			}
-			_, _ = poll(fd, unix.POLLIN) // which waits for data that is on its way
-			unread, err := view.of(d.pid).File(d.number).HasUnread()
-			if unread {
-				return errors.New("a pseudo-terminal has unread data, which cannot be carried")
-			}
-			return cmp.Or(view.err, err)
-		})
 	})
 }
 

@@ -3,8 +3,10 @@ package criu
 import (
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +22,41 @@ const inotifyName = "anon_inode:inotify"
 // isWatch takes the target of a descriptor's link under /proc.
 func isWatch(name string) bool {
 	return name == inotifyName || name == "anon_inode:[fanotify]"
+}
+
+// findWatches notes those of a running tree, so that the brake need not search in the freeze.
+func (t *Tree) findWatches() error {
+	return eachDescriptor(*t, func(d descriptor) error {
+		if isWatch(d.name) {
+			t.watches = append(t.watches, d)
+		}
+		return nil
+	})
+}
+
+// haveEvents passes over those that have been closed. It is only a hint, and the checks meet any failure.
+func haveEvents(watches []descriptor) bool {
+	return slices.ContainsFunc(watches, func(d descriptor) (unread bool) {
+		if name, _ := nameOf(d.link()); isWatch(name) {
+			_ = d.borrow(func(fd int) error {
+				events, err := poll(fd, unix.POLLIN)
+				unread = events != 0
+				return err
+			})
+		}
+		return unread
+	})
+}
+
+// awaitRead reports whether a running tree soon reads its events.
+func awaitRead(watches []descriptor) bool {
+	const patience = 50 * time.Millisecond
+	for began := time.Now(); haveEvents(watches); doze(100 * time.Microsecond) {
+		if time.Since(began) > patience {
+			return false
+		}
+	}
+	return true
 }
 
 // checkWatchesBeforeDump looks at a tree that may be running, so any process or descriptor may go meanwhile.

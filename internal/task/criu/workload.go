@@ -26,6 +26,8 @@ type Tree struct {
 	brake *brake
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
+	// watches are those on files that it had as its move began.
+	watches []descriptor
 	// settings are those of its network namespace, in the freeze.
 	settings Settings
 	// input is a program's Dumped.Input, which is known beforehand.

@@ -95,17 +95,29 @@ func (f File) Ready() (map[int]bool, error) {
 }
 
 var (
-	terminalInputs       = []*member{memberOf("tty_file_private", "tty.disc_data"), memberOf("tty_file_private", "tty.link.disc_data")}
-	inputHead, inputTail = memberOf("n_tty_data", "read_head"), memberOf("n_tty_data", "read_tail")
+	terminalInputs        = []*member{memberOf("tty_file_private", "tty.disc_data"), memberOf("tty_file_private", "tty.link.disc_data")}
+	inputHead, inputTail  = memberOf("n_tty_data", "read_head"), memberOf("n_tty_data", "read_tail")
+	inputLines, inputData = memberOf("n_tty_data", "canon_head"), memberOf("n_tty_data", "read_buf")
 )
 
-// HasUnread reports whether either end of a pseudo-terminal has input, even if that is only the start of a line.
-func (f File) HasUnread() (has bool, _ error) {
-	for _, end := range terminalInputs {
-		input := f.read(f.private(), end)
-		has = has || f.read(input, inputHead) != f.read(input, inputTail)
+// An Input is what waits at one end of a pseudo-terminal. Those of different ends are never equal.
+type Input struct {
+	// Unread counts even the start of a line. EOF says that all of it is an empty line with no newline.
+	Unread, EOF bool
+
+	address uint64
+}
+
+// Inputs returns those of this end of a pseudo-terminal, and of its other.
+func (f File) Inputs() (both [2]Input, _ error) {
+	const bufferSize = 4096 // N_TTY_BUF_SIZE
+	for i, end := range terminalInputs {
+		at := f.read(f.private(), end)
+		head, tail := f.read(at, inputHead), f.read(at, inputTail)
+		eof := head == tail+1 && f.read(at, inputLines) == head && f.byteAt(at+f.offset(inputData)+tail%bufferSize) == 0
+		both[i] = Input{head != tail, eof, at}
 	}
-	return has, f.err
+	return both, f.err
 }
 
 var portProgram = memberOf("socket", "sk.sk_reuseport_cb.prog")

@@ -56,6 +56,13 @@ func (w *walk) read(at uint64, m *member) (value uint64) {
 	return value
 }
 
+func (w *walk) byteAt(at uint64) (value uint64) {
+	if w.err == nil {
+		value, w.err = w.reader.Follow(at, []peek.Field{{Size: 1}})
+	}
+	return value
+}
+
 func (w *walk) offset(m *member) uint64 { return uint64(w.way(m)[0].Offset) }
 
 // chain follows links from an address, until one is nil, leads to end, or leads to itself.
