@@ -89,16 +89,29 @@ spec:
   - name: node-answers
     expression: "!(request.userInfo.username in ['system:serviceaccount:kube-system:node-controller', 'system:kube-controller-manager'])"
   - {name: no-failed-twin, expression: "object.status.phase != 'Failed' || !object.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
-  - {name: in-services, expression: "!object.metadata.?annotations[?'perch.example/unprobed'].hasValue()"}
-  - name: no-failed-probe # of containers that still run
+  - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
+  - name: no-unprobed-start # which the controller must hear of, and answers with the pod's readiness
+    expression: >-
+      !object.metadata.?annotations[?'perch.example/unprobed'].hasValue() ||
+      object.status.?containerStatuses.orValue([]).exists(c, !c.?started.orValue(false)) ||
+      oldObject.status.?conditions.orValue([]).exists(c, c.?reason.orValue('') == 'AsItsPod')
+  # A move ends the old containers, and its freeze fails a probe over the network. An exec probe waits instead.
+  - name: perhaps-the-moves-doing
     expression: >-
       ['perch.example/arrival', 'perch.example/moved-to'].exists(key, key in object.metadata.?annotations.orValue({})) ||
       object.status.?containerStatuses.orValue([]).map(c, c.state) != oldObject.status.?containerStatuses.orValue([]).map(c, c.state) ||
-      object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state)
+      object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state) ||
+      object.status.?conditions.orValue([]).exists(c, c.type == 'ContainersReady' && c.status != 'True') &&
+      !(object.spec.containers + object.spec.?initContainers.orValue([])).exists(c, c.?readinessProbe.?exec.hasValue() &&
+      (object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([])).exists(s, s.name == c.name && !s.ready))
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready
     expression: "object.status.?conditions.orValue([]).exists(c, c.type == 'Ready' && c.status == 'True')"
+  - message: a twin is not ready while its pod is not
+    expression: >-
+      !('perch.example/arrival' in object.metadata.annotations) ||
+      !oldObject.status.?conditions.orValue([]).exists(c, c.?reason.orValue('') == 'AsItsPod' && c.status != 'True')
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
@@ -150,22 +163,28 @@ spec:
   validationActions: [Deny]
   paramRef: {selector: {matchLabels: {perch.example/holding: "true"}}, parameterNotFoundAction: Allow}
 ---
-# Between two hops a pod's name is that of an empty record. Whoever deletes by that name means the pod, and would miss it.
+# Between two hops a pod's name is that of an empty record. Whoever deletes or labels by that name means the pod, and would miss it.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata: {name: perch-names}
 spec:
   matchConstraints:
     resourceRules:
-    - {apiGroups: [""], apiVersions: [v1], operations: [DELETE], resources: [pods]}
+    - {apiGroups: [""], apiVersions: [v1], operations: [DELETE, UPDATE], resources: [pods]}
   matchConditions:
   - {name: empty, expression: "oldObject.metadata.?annotations[?'perch.example/runs-as'].hasValue()"}
   - {name: by-name, expression: "request.?name.orValue('') != '' && !request.?options.?preconditions.?uid.hasValue()"}
   - {name: not-for-its-node, expression: "!oldObject.status.?conditions.orValue([]).exists(c, c.type == 'DisruptionTarget' && c.status == 'True')"}
   validations:
-  - expression: "false"
+  - expression: "object != null"
     reason: Forbidden
     messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; delete that pod'"
+  - expression: >- # A scheduler may need to annotate the next record, which keeps that.
+      object == null || request.userInfo.username == 'system:serviceaccount:perch-system:perch-controller' ||
+      object.metadata.?labels.orValue({}) == oldObject.metadata.?labels.orValue({}) &&
+      ('perch.example/arrival' in oldObject.metadata.annotations || object.metadata.?annotations.orValue({}) == oldObject.metadata.annotations)
+    reason: Forbidden
+    messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; change that pod'"
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

@@ -4,7 +4,7 @@
 
 **Cause.** A twin's probes go to the running pod from another node. A tenant that is no peer of `default` admits only its own node, so the twin never got ready.
 
-**Fix.** Once it has a node, such a twin loses its labels and may report that it is not ready. The move begins when its containers have started, and the handover waits for its probes, which then pass.
+**Fix.** Such a twin may report that it has started, though it is not ready, and then gets its pod's readiness. At first it [lost its labels](moved-pod-reads-that-it-has-no-labels.md) instead. The move begins when its containers have started, and the handover waits for its probes, which then pass.
 
 **Still refused.** A network probe of startup or liveness would have kubelet end the twin, perhaps with the pod in it. Such a pod is refused at once, with the remedy.
 
@@ -14,5 +14,3 @@
 | Answer the probes on the twin's node | It needs a server for TCP, HTTP, HTTPS and gRPC that goes away exactly at the restore. It would end the refusal. |
 
 **Tests.** That script, `TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove` and `TestATwinThatItsNodeWouldKillForItsProbesIsRefused`. `tenants-pod-with-a-liveness-probe-never-moves` shows the refusal.
-
-**Cost.** Other pods' anti-affinity does not see such a twin until the handover.

@@ -21,4 +21,5 @@ Writing the values into the twin's record was rejected on paper: the controller 
 **Tests.** Those scripts, `TestAnExecGetsTheEnvironmentThatItsContainerBeganWith`, `TestWhatAPodOwnsFollowsIt`, `TestATwinLeavesTheServicesOfAnUnreadyPod` and `spec_test.go`.
 
 **Cost.** Five lists of a namespace's metadata after each hop, outside the freeze. The controller may list and edit ConfigMaps, Services, claims and Jobs. A dependent of another kind is no longer deleted with a pod that has moved.
-A freeze that outlasts a readiness probe's threshold now takes the pod out of its Services until the handover.
+
+Three of these fixes' faults were mended later: [the freeze](freeze-takes-a-pod-out-of-its-service.md), [the labels](moved-pod-reads-that-it-has-no-labels.md) and [the owners](pods-that-move-together-lose-their-owner.md).

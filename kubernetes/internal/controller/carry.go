@@ -1,16 +1,16 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/labels"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/log"
 
@@ -125,33 +125,30 @@ func (m *move) keepOverseeing(ctx context.Context) (stop func()) {
 
 // disturbed reports whether oversee has anything to do.
 func (m *move) disturbed() bool {
-	return !alive(m.from) || !alive(m.to) || !maps.Equal(m.to.Labels, m.twinsLabels())
+	return !alive(m.from) || !alive(m.to) || isReady(m.from) != isReady(m.to) || !maps.Equal(m.to.Labels, withPlacement(m.from.Labels, m.to.Labels))
 }
 
-// twinsLabels keeps a twin in the pod's Services only while the pod is, since its own exec probes pass unrun.
-func (m *move) twinsLabels() map[string]string {
-	all := withPlacement(m.from.Labels, m.to.Labels)
-	maps.DeleteFunc(all, func(key, _ string) bool {
-		return (!isReady(m.from) || unprobed(m.to)) && !slices.Contains(placementKeys, key)
+// mirroredReason is that of a twin's readiness once the controller has set it. A policy keeps kubelet from reversing that.
+const mirroredReason = "AsItsPod"
+
+// mirror keeps a twin in just the Services that the pod is in, since its own probes may pass unrun or never reach the pod.
+// Taking its labels away would do that too, but the pod may read them as soon as it arrives.
+func (m *move) mirror(ctx context.Context) error {
+	err := m.edit(ctx, m.to, func() { m.to.Labels = withPlacement(m.from.Labels, m.to.Labels) })
+	if err != nil || m.Status.Phase != api.Moving || isReady(m.from) == isReady(m.to) { // until then, ready means started
+		return err
+	}
+	before := m.to.DeepCopy()
+	m.to.Status.Conditions = append(withoutReadiness(m.to), corev1.PodCondition{
+		Type: corev1.PodReady, Status: cmp.Or(condition(m.from, corev1.PodReady).Status, corev1.ConditionFalse), Reason: mirroredReason, LastTransitionTime: metav1.Now(),
 	})
-	return all
-}
-
-func (m *move) relabel(ctx context.Context) error {
-	return m.edit(ctx, m.to, m.setTwinsLabels)
-}
-
-// labelsKey has a twin's labels while it goes without, since the old record may go with its node.
-const labelsKey = "perch.example/labels"
-
-func (m *move) setTwinsLabels() {
-	m.to.Annotations[labelsKey], m.to.Labels = labels.Set(withPlacement(m.from.Labels, m.to.Labels)).String(), m.twinsLabels()
+	return m.api.Status().Patch(ctx, m.to, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
 }
 
 // oversee stops the copying once either pod is deleted. kubelet may take long to end a twin, and the task would die in it.
 func (m *move) oversee(ctx context.Context) error {
 	if alive(m.from) && alive(m.to) {
-		return m.relabel(ctx)
+		return m.mirror(ctx)
 	}
 	task, err := m.store.GetTask(ctx, m.id)
 	if err != nil || task.Move == nil || task.Move.RequestID != string(m.Status.To.UID) {

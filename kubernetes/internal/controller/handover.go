@@ -9,7 +9,6 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/labels"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/controller/controllerutil"
 	"sigs.k8s.io/controller-runtime/pkg/reconcile"
@@ -59,11 +58,7 @@ func (m *move) release(ctx context.Context) error {
 		return nil
 	case m.from == nil: // its owner adopts the twin by its labels
 		m.enter(api.Adopting, "")
-		saved, err := labels.ConvertSelectorToLabelsMap(m.to.Annotations[labelsKey])
-		if err != nil {
-			return err
-		}
-		return m.edit(ctx, m.to, func() { m.to.Labels = labels.Merge(saved, m.to.Labels) })
+		return nil
 	}
 	if m.from.Annotations[releasedKey] == "" {
 		if m.awaitsProbes() {
@@ -121,16 +116,18 @@ func (m *move) owner() []metav1.OwnerReference {
 func (m *move) inherit(ctx context.Context) error {
 	if err := m.edit(ctx, m.to, func() {
 		m.to.Labels = withPlacement(m.from.Labels, m.to.Labels)
+		m.to.OwnerReferences = withParents(m.to.OwnerReferences, m.from)
 		maps.Copy(m.to.Annotations, inheritedAnnotations(m.from))
 		m.to.Spec.ActiveDeadlineSeconds = deadlineLeft(m.from, m.to)
 	}); err != nil || m.Between() {
 		return err
 	}
 	// The garbage collector tells a PodMove what becomes of the pod's owners, as it would have told the pod.
-	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(m.from.OwnerReferences) }); err != nil {
+	owners := withoutParents(m.from.OwnerReferences)
+	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(owners) }); err != nil {
 		return err
 	}
-	m.Status.Owners, m.Status.Finalizers = m.from.OwnerReferences, m.from.Finalizers
+	m.Status.Owners, m.Status.Finalizers = owners, m.from.Finalizers
 	return m.api.Status().Update(ctx, m.PodMove)
 }
 
@@ -138,7 +135,7 @@ func (m *move) adopt(ctx context.Context) error {
 	last := !m.Status.KeepsName || m.Between()
 	if alive(m.to) {
 		if err := m.edit(ctx, m.to, func() {
-			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, labelsKey, unprobedKey} {
+			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey} {
 				delete(m.to.Annotations, key)
 			}
 			if last {

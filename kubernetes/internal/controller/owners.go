@@ -34,7 +34,30 @@ func withoutControl(owners []metav1.OwnerReference) (all []metav1.OwnerReference
 	return all
 }
 
-// owners returns those that the pod had, but for any that have orphaned it since.
+// A parent is an owner that is a pod, and so gets another UID whenever it moves. A saved reference to one would go
+// stale, and the garbage collector would delete the pod for it. So such references pass straight from record to record:
+// the twin gets them before the old record loses them, which fails if handOver has changed them since.
+func isParent(r metav1.OwnerReference) bool { return r.APIVersion == "v1" && r.Kind == "Pod" }
+
+func withoutParents(owners []metav1.OwnerReference) []metav1.OwnerReference {
+	return slices.DeleteFunc(slices.Clone(owners), isParent)
+}
+
+// withParents returns the owners with a record's parents in the place of their own.
+func withParents(owners []metav1.OwnerReference, of *corev1.Pod) []metav1.OwnerReference {
+	owners = withoutParents(owners)
+	if controller := metav1.GetControllerOf(of); controller != nil && isParent(*controller) { // there may be only one
+		owners = withoutControl(owners)
+	}
+	for _, r := range of.OwnerReferences {
+		if isParent(r) {
+			owners = append(owners, r)
+		}
+	}
+	return owners
+}
+
+// owners returns those that the pod had, but for its parents and any that have orphaned it since.
 func (m *move) owners() []metav1.OwnerReference {
 	return slices.DeleteFunc(slices.Clone(m.Status.Owners), func(o metav1.OwnerReference) bool { return !isOwnedBy(m, o.UID) })
 }
@@ -42,7 +65,7 @@ func (m *move) owners() []metav1.OwnerReference {
 // giveBack makes a record the pod's last.
 func (m *move) giveBack(p *corev1.Pod) {
 	delete(p.Annotations, api.NameKey)
-	p.OwnerReferences = m.owners()
+	p.OwnerReferences = withParents(m.owners(), p)
 	for _, f := range m.Status.Finalizers {
 		controllerutil.AddFinalizer(p, f)
 	}
@@ -62,14 +85,15 @@ func (m *move) obeyOwners(ctx context.Context) error {
 		return nil
 	}
 	// Someone may delete a PodMove to cancel it, and the garbage collector does once the owners have gone. With only
-	// those owners left, the pod is collected in just the second case.
+	// those owners left, the pod is collected in just the second case. A PodMove has no parents, so it would keep a pod
+	// that has only those from ending with them.
 	owners := withoutControl(m.owners())
-	if m.DeletionTimestamp == nil {
+	if onlyParents := len(owners) == 0 && slices.ContainsFunc(m.from.OwnerReferences, isParent); m.DeletionTimestamp == nil && !onlyParents {
 		owners = append(m.owner(), owners...)
 	}
 	if err := m.edit(ctx, m.from, func() {
 		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.NameKey, m.Name)
-		m.from.OwnerReferences = owners
+		m.from.OwnerReferences = withParents(owners, m.from)
 	}); err != nil {
 		return err
 	}
@@ -146,7 +170,9 @@ func (m *move) handOver(ctx context.Context, kind metav1.TypeMeta) (refusal erro
 		err := m.edit(ctx, &o, func() { o.OwnerReferences[at].Name, o.OwnerReferences[at].UID = m.to.Name, m.to.UID })
 		if refused(err) {
 			refusal = err
-		} else if kube.IgnoreNotFound(err) != nil {
+		} else if apierrors.IsNotFound(err) { // it may be a pod that has changed records since the list
+			return m.handOver(ctx, kind)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // A twin's network probes go to the running pod, from another node and so as a task of the default tenant. This file is
 // for the pods that admit no such task.
 
-// unprobedKey marks a twin that is in no Service, and so may report that it is not ready.
+// unprobedKey marks a twin that may report that it has started, though it is not ready. It then gets its pod's readiness.
 const unprobedKey = "perch.example/unprobed"
 
 func unprobed(twin *corev1.Pod) bool { return twin.Annotations[unprobedKey] != "" }
@@ -52,24 +52,22 @@ func (c *Controller) obstacleInProbes(ctx context.Context, p *corev1.Pod) (strin
 	return fmt.Sprintf("no other node may probe its startup or liveness; run `perch tenant peer %s default`, or use exec probes", p.Annotations[pod.TenantKey]), nil
 }
 
-// excuseProbes marks a twin that cannot get ready, once the scheduler has judged it by its labels.
+// excuseProbes marks a twin that cannot get ready.
 func (m *move) excuseProbes(ctx context.Context) error {
-	if m.to.Spec.NodeName == "" || unprobed(m.to) {
+	if unprobed(m.to) {
 		return nil
 	}
 	if refuses, err := m.refusesProbes(ctx, m.to, func(c corev1.Container) bool { return overNetwork(c.ReadinessProbe) }); !refuses || err != nil {
 		return err
 	}
-	return m.edit(ctx, m.to, func() {
-		m.to.Annotations[unprobedKey] = "true"
-		m.setTwinsLabels()
-	})
+	return m.edit(ctx, m.to, func() { m.to.Annotations[unprobedKey] = "true" })
 }
 
 // awaitsProbes reports whether such a twin has the pod, and has had no time to get ready. The old record keeps the
 // address in its Services meanwhile.
 func (m *move) awaitsProbes() bool {
-	return unprobed(m.to) && !isReady(m.to) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+	passed := condition(m.to, corev1.ContainersReady).Status == corev1.ConditionTrue
+	return unprobed(m.to) && !passed && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
 		const reporting = 10 * time.Second // kubelet's period
 		p := c.ReadinessProbe
 		return p != nil && time.Since(m.Status.Since.Time) < reporting+time.Duration(p.InitialDelaySeconds+p.PeriodSeconds*(p.SuccessThreshold+1))*time.Second

@@ -116,15 +116,16 @@ func TestASetSeesItsPodBetweenHops(t *testing.T) {
 func TestATwinLeavesTheServicesOfAnUnreadyPod(t *testing.T) {
 	inWorld(t, "ReplicaSet", func(w *world) {
 		w.copying = func() {
-			p := w.living()
-			p.Status.Conditions = nil
-			w.must(w.Status().Update(w.Context(), p))
-			time.Sleep(poll)
-			if synctest.Wait(); len(w.twin().Labels) > 0 {
-				w.Error("the twin keeps its labels")
+			for _, status := range []corev1.PodStatus{{PodIP: address}, readyStatus()} {
+				p := w.living()
+				p.Status = status
+				w.must(w.Status().Update(w.Context(), p))
+				time.Sleep(poll)
+				if synctest.Wait(); isReady(w.twin()) != isReady(p) || w.twin().Labels["app"] != "db" {
+					w.Errorf("the pod has %v, and its twin %v and the labels %v", p.Status.Conditions, w.twin().Status.Conditions, w.twin().Labels)
+				}
 			}
 		}
-		w.doomed = true // since neither pod is in its Service
 		w.start()
 		if w.run(70, nil); w.moves != 1 || w.hasOrdinaryPod().Labels["app"] != "db" {
 			w.Errorf("after %d moves its labels are %v", w.moves, w.living().Labels)
@@ -142,11 +143,10 @@ func TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove(t *testing.T) {
 			twin.Status = status
 			w.must(w.Status().Update(w.Context(), twin))
 		}
-		w.doomed = true // since the old record has the address in its Service meanwhile
 		w.start()
 		w.run(1, nil)
 		report(corev1.PodStatus{PodIP: address, ContainerStatuses: []corev1.ContainerStatus{{Started: new(true)}}})
-		if w.run(5, nil); w.moves != 1 || len(w.twin().Labels) > 0 || w.move().Status.Phase != api.Releasing {
+		if w.run(5, nil); w.moves != 1 || w.twin().Labels["app"] != "db" || w.move().Status.Phase != api.Releasing {
 			w.Fatalf("after %d moves the twin has the labels %v, and the move is %+v", w.moves, w.twin().Labels, w.move().Status)
 		}
 		report(readyStatus())

@@ -66,6 +66,7 @@ func (m *move) createTwin(ctx context.Context) error {
 			twin.OwnerReferences = append(withoutControl(m.owner()), *set)
 		}
 	}
+	twin.OwnerReferences = withParents(twin.OwnerReferences, m.from) // in case the old record goes with its node
 	switch err := m.api.Create(ctx, twin); {
 	case apierrors.IsAlreadyExists(err):
 		m.Status.Message = "its first record stays for a minute, so that its token works"
@@ -111,11 +112,17 @@ func (m *move) standIn(ctx context.Context) error {
 		return nil
 	}
 	before := m.to.DeepCopy()
-	m.to.Status.Conditions = slices.DeleteFunc(m.to.Status.Conditions, func(c corev1.PodCondition) bool { return c.Type == corev1.PodReady })
+	m.to.Status.Conditions = withoutReadiness(m.to)
 	if isReady(m.from) {
-		m.to.Status.Phase, m.to.Status.Conditions = corev1.PodRunning, append(m.to.Status.Conditions, condition(m.from, corev1.PodReady))
+		ready := condition(m.from, corev1.PodReady)
+		ready.Reason = "" // which may still be the first hop's mirroredReason
+		m.to.Status.Phase, m.to.Status.Conditions = corev1.PodRunning, append(m.to.Status.Conditions, ready)
 	}
 	return m.api.Status().Patch(ctx, m.to, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
+}
+
+func withoutReadiness(p *corev1.Pod) []corev1.PodCondition {
+	return slices.DeleteFunc(slices.Clone(p.Status.Conditions), func(c corev1.PodCondition) bool { return c.Type == corev1.PodReady })
 }
 
 // waitingSince returns when a twin found its node, or else when it was made.

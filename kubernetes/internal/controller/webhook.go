@@ -70,9 +70,10 @@ func (c *Controller) policy(p *corev1.Pod) api.Policy {
 }
 
 func inMove(p *corev1.Pod) bool {
-	owner := metav1.GetControllerOf(p)
-	return p.Annotations[api.NameKey] != "" || p.Annotations[pod.ArrivalKey] != "" ||
-		owner != nil && owner.Kind == api.Kind.Kind && owner.APIVersion == api.Kind.GroupVersion().String()
+	isMove := func(r metav1.OwnerReference) bool {
+		return r.Kind == api.Kind.Kind && r.APIVersion == api.Kind.GroupVersion().String()
+	}
+	return p.Annotations[api.NameKey] != "" || p.Annotations[pod.ArrivalKey] != "" || slices.ContainsFunc(p.OwnerReferences, isMove)
 }
 
 func (c *Controller) evict(ctx context.Context, r admission.Request) admission.Response {

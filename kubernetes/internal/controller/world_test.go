@@ -59,6 +59,8 @@ type world struct {
 	// The controller dies just after its crashAt-th write, and does not hear its result.
 	writes, crashAt int
 	dead            bool
+	// wrote is called after each of those writes.
+	wrote func()
 	// doomed says that the pod has been deleted or lost, so that the rules no longer hold.
 	doomed bool
 }
@@ -103,7 +105,10 @@ func (w *world) write(f func() error) error {
 	}
 	err := f()
 	w.checkRules()
-	if w.writes++; w.writes == w.crashAt {
+	if w.writes++; w.wrote != nil {
+		w.wrote()
+	}
+	if w.writes == w.crashAt {
 		w.dead = true
 		return errCrash
 	}
@@ -244,7 +249,9 @@ func (w *world) checkRules() {
 }
 
 func readyStatus() corev1.PodStatus {
-	return corev1.PodStatus{Phase: corev1.PodRunning, PodIP: address, Conditions: []corev1.PodCondition{{Type: corev1.PodReady, Status: corev1.ConditionTrue}}}
+	return corev1.PodStatus{Phase: corev1.PodRunning, PodIP: address, Conditions: []corev1.PodCondition{
+		{Type: corev1.PodReady, Status: corev1.ConditionTrue}, {Type: corev1.ContainersReady, Status: corev1.ConditionTrue},
+	}}
 }
 
 func (w *world) start() {
