@@ -15,3 +15,4 @@ The restored process now maps that file again, through a descriptor that has the
 **Tests.** `TestStateIsCarried` (`mapped_lock`, `workers_lock`, `open_flock`, `closed_flock`), and the four scripts. The test's first form gave both copies one file, and so showed the abort for a lock that the source still holds.
 
 **Cost.** One read of `fdinfo` for each open file, after the dump. A worker with an exclusive lock on a shared volume used to move without it, and now stays until it lets go.
+So does a JVM whose hosts share `/tmp` (`jvm-cannot-move-where-tmp-is-shared`, which is open). The source must keep its lock until the commit, and nothing hands a lock over after that.
