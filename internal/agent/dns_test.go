@@ -69,3 +69,33 @@ func TestATaskCannotFloodRouters(t *testing.T) {
 		t.Fatalf("%d of 20,000 questions in a second reached routers", answered)
 	}
 }
+
+func TestOneRoutersQuickFailureIsPutToAnother(t *testing.T) {
+	const failure = "\x07\x07\x85\x82\x00\x00\x00\x00\x00\x00\x00\x00"
+	for _, second := range []string{"yes", failure} {
+		r := newRig(t)
+		replies := r.askDNS()
+		r.run(time.Millisecond)
+		r.answerDNS(r.questions()[0], "") // it has gone upstream
+		r.answerDNS(r.questions()[0], failure)
+		r.run(time.Millisecond)
+		asked := r.questions()
+		if len(*replies) != 0 || len(asked) != 2 || asked[0].to == asked[1].to {
+			t.Fatalf("the task got %q, after %v", *replies, asked)
+		}
+		r.answerDNS(asked[1], second)
+		if r.run(time.Millisecond); len(*replies) != 1 || string((*replies)[0]) != second {
+			t.Fatalf("the task got %q, want %q", *replies, second)
+		}
+	}
+}
+
+func TestAnUpstreamsFailureGoesToTheTask(t *testing.T) {
+	r := newRig(t)
+	replies := r.askDNS()
+	r.run(time.Millisecond)
+	r.answerDNS(r.questions()[0], "\x07\x07\x81\x82\x00\x00\x00\x00\x00\x00\x00\x00")
+	if r.run(time.Millisecond); len(*replies) != 1 || len(r.questions()) != 1 {
+		t.Fatalf("the task got %q, after %v", *replies, r.questions())
+	}
+}

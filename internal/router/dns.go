@@ -103,6 +103,7 @@ func (r *Router) forwardDNS(ctx context.Context) Forward {
 				r.loops[0].Do(func(now time.Time) {
 					if reply.Rcode == dns.RcodeNameError && r.core.search(now, ticket.Tenant, query) == zone.Unknown {
 						reply = zone.Failure(query, dns.RcodeServerFailure)
+						reply.Authoritative = true // the failure is this router's own, so the host asks another
 					}
 					sendDNS(r.loops[0], host, ticket, query, reply)
 				})

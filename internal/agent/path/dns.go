@@ -15,6 +15,8 @@ const (
 	// before a stub resolver would ask again.
 	dnsRetry = 20 * time.Millisecond
 	dnsTries = 5
+	// A router that says this soon that it is behind leaves time to ask one more.
+	quickFailure = time.Second
 
 	// A task may ask 1,000 questions a second, and a lane's tasks together four times as many. The bursts also bound
 	// the questions that are open.
@@ -37,6 +39,7 @@ type question struct {
 	asker       *slot
 	answer      func(time.Time, []byte)
 	rank, tries int
+	doubtUntil  time.Time // zero once a router has failed
 	timer       timer.Timer
 }
 
@@ -64,6 +67,7 @@ func (t *slot) AskDNS(now time.Time, query []byte, answer func(now time.Time, re
 	all.last = max(all.last+1, uint64(now.UnixNano()))
 	q := &question{DNS: wire.DNS{Task: t.mapping.ID, Ticket: all.last, Message: bytes.Clone(query), Tenant: t.tenantName}, asker: t, answer: answer}
 	q.rank, q.timer.Fire = l.path.routes.Routers.First(now), q.ask
+	q.doubtUntil = now.Add(quickFailure)
 	if all.open == nil {
 		all.open = make(map[uint64]*question)
 	}
@@ -82,6 +86,21 @@ func (q *question) ask(now time.Time) {
 	l.Send(router, &q.DNS)
 	l.timers.Set(&q.timer, now.Add(dnsRetry<<q.tries))
 	q.tries++
+}
+
+// askAnother begins the tries anew, not with the router that failed unless it is the only one.
+func (q *question) askAnother(now time.Time, failed addr.Locator) {
+	if q.asker.lane.path.routes.Routers.At(q.rank) == failed {
+		q.rank++
+	}
+	q.tries, q.doubtUntil = 0, time.Time{}
+	q.ask(now)
+}
+
+// saysBehind tells a router's own failure from its upstream's, which another router would only repeat.
+func saysBehind(reply []byte) bool {
+	const authoritative = 0x04
+	return len(reply) >= dnsHeader && reply[2]&authoritative != 0 && reply[3]&0xf == serverFailure
 }
 
 func (q *question) fail(now time.Time, code byte) {
@@ -111,6 +130,8 @@ func (p *Path) receiveDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 	switch {
 	case !q.asker.reaches(wire.TenantOf(m.Tenant)):
 		q.fail(now, noSuchName)
+	case saysBehind(m.Message) && now.Before(q.doubtUntil):
+		q.askAnother(now, from)
 	case len(m.Message) > 0:
 		q.end(now, m.Message)
 	case q.tries < dnsTries:

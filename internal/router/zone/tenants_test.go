@@ -70,6 +70,18 @@ func TestAnOutsideNameIsDeniedOnlyIfNoTaskCanHaveIt(t *testing.T) {
 	}
 }
 
+func TestAnOldTableLetsASearchGoOnToATask(t *testing.T) {
+	table := Table{State: stateOf(t, "web", "db.prod", "db@red")}
+	for name, want := range map[string]Prospect{
+		"Web.svc.example.": None, "web.ipv4.lan.": None, "db.prod.lan.": None, "db.red.tenant.lan.": None,
+		"web.": Likely, "web.ipv4.": Likely, "db.test.": Unknown, "webs.lan.": Unknown, `web\.x.lan.`: Unknown, ".": Unknown,
+	} {
+		if got := Search(dns.Question{Name: name, Qtype: dns.TypeAAAA}, Asker{}, table); got != want {
+			t.Errorf("%s gives %d, want %d", name, got, want)
+		}
+	}
+}
+
 func TestAnOldNameWinsOverAnAlias(t *testing.T) {
 	table := Table{State: stateOf(t, "mirror", "mirror.ipv4", "web")}
 	for _, c := range []struct {

@@ -142,12 +142,24 @@ func Search(q dns.Question, by Asker, table Table) Prospect {
 		return Unknown
 	}
 	switch holder, _, _ := by.find(table.State.Names(), labels); {
+	case holder == 0 && !table.Current && extendsAName(labels, by, table):
+		return None // musl ends its search at a failure, and glibc waits out every try
 	case !table.Sure(holder):
 		return Unknown
 	case holder != 0 || addr.CheckUnreserved(whole) != nil:
 		return Likely
 	}
 	return None
+}
+
+// extendsAName reports whether labels may be a task's name followed by a domain of the asker's search list.
+func extendsAName(labels string, by Asker, table Table) bool {
+	for at, end := dns.NextLabel(labels, 0); !end; at, end = dns.NextLabel(labels, at) {
+		if holder, _, _ := by.find(table.State.Names(), labels[:at-1]); holder != 0 && table.Sure(holder) {
+			return true
+		}
+	}
+	return false
 }
 
 // Failure returns a reply with no records.
