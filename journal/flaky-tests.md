@@ -97,3 +97,6 @@ so tracking was put off for a second, and the round said that it was early. A mo
 
 **An audit beside other work.** In the same run, 13 replies of the audit "never arrived". Its record shows hosts kept from running for 50 to 350 ms, 74 times in 6 s. The replies were late,
 as 283 other messages were, and a planned fault then killed a host with its tasks. The judge excuses lateness under starvation, but no message that is missing. It is unchanged: CI needs the machine to itself.
+
+**A wait for the wrong thing.** `TestAJobThatFinishesInAColdMoveIsNotStartedAgain` took over two minutes, close to its limit: it waited for its task's deletion while it held that task's move up.
+Waiting for the process to leave `/proc` then failed one run of two, since the id was of the machine's own PID namespace. It now looks there, and takes 4 s.

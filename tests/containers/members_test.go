@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
 )
 
 // inMidMove calls f once the source has listed a task's containers, and before it stops any. It returns the move's result.
@@ -28,11 +27,12 @@ func TestAJobThatFinishesInAColdMoveIsNotStartedAgain(t *testing.T) {
 	pid := s.a.inspect("web", "{{.State.Pid}}")
 	if s.inMidMove(id, func() {
 		s.a.run("sh", "-c", "kill "+pid)
-		s.awaitState(id, client.TaskDeleted)
+		s.a.prints("ended", "sh", "-c", "[ -e /proc/"+pid+" ] || echo ended")
 	}) == nil {
 		t.Fatal("the move committed")
 	}
 	s.a.awaitSettled()
+	s.equal("what runs", s.a.run("podman", "ps", "--quiet"), "")
 	s.equal("its life", s.a.run("cat", "/var/lib/containers/storage/volumes/data/_data/life"), "start\nTERM")
 }
 
