@@ -115,5 +115,11 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [third-release-beside-etcd](third-release-beside-etcd.md) | Its every run beside etcd, with the method |
 | [figures-along-the-way](figures-along-the-way.md) | The figures halfway through the work on real containers and busy hosts |
 | **Bugs** | |
+| [independent-tests](independent-tests.md) | Each independent test since 0.5: its part, its finds, and what held |
+| [record-checker-reviewed](record-checker-reviewed.md) | Whether the mended checker of clients' records is as strict |
+| [who-owns-a-path](who-owns-a-path.md) | Claims on a machine's paths |
+| [inventory](inventory.md) | Comparing a restored process with its source |
+| [killed-dump](killed-dump.md) | Surviving CRIU's death |
+| [edition-4](edition-4.md) | What cluster version 0.6 changes in the log |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What they cost a drain together |
 | [bugs/](bugs) | One file for each: who found it, how it showed, its cause, the fix, its test and its cost |

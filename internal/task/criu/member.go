@@ -258,7 +258,7 @@ func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duratio
 	if !m.ours {
 		return nil
 	}
-	return m.runtime.Signal(ctx, m.ID, sig, grace)
+	return m.runtime.Stop(ctx, m.ID, sig, grace)
 }
 
 func (m *member) end(ctx context.Context) error {

@@ -32,7 +32,7 @@ type Engine interface {
 	// Import creates the containers and starts their stand-ins. It calls save when it has changed the note.
 	Import(ctx context.Context, n *transit.Note, records []byte, save func() error) error
 
-	// Stop ends the containers as their owner would, and clears Spared for each that it signals. It fails if one has ended.
+	// Stop ends the containers as their owner would, and clears Spared for each. It signals none if one has ended.
 	// Start starts those that neither run nor are Spared.
 	Stop(ctx context.Context, n *transit.Note) error
 	Start(ctx context.Context, n *transit.Note) error

@@ -206,13 +206,30 @@ func Restoring(network string, f func() error) error {
 // ErrNotRunning says that a container got no signal, since it had ended or was paused.
 var ErrNotRunning = errors.New("the container no longer runs")
 
-// Signal signals a container, and waits up to grace for its end. It fails only if it has sent nothing.
-func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace time.Duration) error {
+// Stop is Signal for a container that was running just before its task's first signal. It may have ended of another's.
+func (r Runtime) Stop(ctx context.Context, id string, sig unix.Signal, grace time.Duration) error {
+	if err := r.Signal(ctx, id, sig, grace); !errors.Is(err, ErrNotRunning) {
+		return err
+	}
+	return nil
+}
+
+// Running returns a container's first process.
+func (r Runtime) Running(ctx context.Context, id string) (int, error) {
 	state, err := r.Client().State(ctx, id)
 	if err != nil || state.Status != "running" {
-		return cmp.Or(err, ErrNotRunning)
+		return 0, cmp.Or(err, ErrNotRunning)
 	}
-	process, err := unix.PidfdOpen(state.Pid, 0)
+	return state.Pid, nil
+}
+
+// Signal signals a container, and waits up to grace for its end. It fails only if it has sent nothing.
+func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace time.Duration) error {
+	pid, err := r.Running(ctx, id)
+	if err != nil {
+		return err
+	}
+	process, err := unix.PidfdOpen(pid, 0)
 	if errors.Is(err, unix.ESRCH) {
 		return ErrNotRunning
 	} else if err != nil {

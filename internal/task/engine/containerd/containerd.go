@@ -201,6 +201,9 @@ func (Engine) Remove(ctx context.Context, n *transit.Note) error {
 
 // Stop implements engine.Engine.
 func (Engine) Stop(ctx context.Context, n *transit.Note) error {
+	if err := each(ctx, n, func(c client.Container, _ map[string]string) error { return checkRuns(ctx, c) }); err != nil {
+		return err
+	}
 	return each(ctx, n, func(c client.Container, labels map[string]string) error {
 		task, err := c.Task(ctx, nil)
 		if err != nil {
@@ -221,9 +224,7 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 		if err != nil {
 			return err
 		}
-		if err = task.Kill(lasting, signal); errdefs.IsNotFound(err) {
-			return runc.ErrNotRunning
-		}
+		err = ignoreMissing(task.Kill(lasting, signal)) // it may have ended of another's signal
 		if n.Container(c.ID()).Spared = false; err != nil { // which may have come after the signal
 			return err
 		}
@@ -232,6 +233,18 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 		status := <-exited
 		return status.Error()
 	})
+}
+
+func checkRuns(ctx context.Context, c client.Container) error {
+	task, err := c.Task(ctx, nil)
+	if err != nil {
+		return err
+	}
+	status, err := task.Status(ctx)
+	if err == nil && status.Status != client.Running {
+		return runc.ErrNotRunning
+	}
+	return err
 }
 
 // Start implements engine.Engine.

@@ -354,14 +354,25 @@ func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
 	for _, c := range members {
 		err = cmp.Or(err, e.do(ctx, "exec", "--detach", "--user", "0", c.ID, wrapper.HoldCommand))
 	}
-	if err != nil {
+	var jobs errgroup.Group
+	for _, c := range members {
+		jobs.Go(func() error { return c.checkRuns(ctx) })
+	}
+	if err := cmp.Or(err, jobs.Wait()); err != nil {
 		return err
 	}
-	var jobs errgroup.Group
 	for _, c := range members {
 		jobs.Go(func() error { return c.stop(context.WithoutCancel(ctx), n.Container(c.ID)) }) // once it has had its signal, it is of no more use
 	}
 	return jobs.Wait()
+}
+
+func (c container) checkRuns(ctx context.Context) error {
+	record, err := wrapper.Find(transit.Ref{Engine: transit.Podman, ID: c.ID})
+	if err == nil {
+		_, err = record.Runtime.Running(ctx, c.ID)
+	}
+	return err
 }
 
 func (c container) stop(ctx context.Context, noted *transit.Container) error {
@@ -373,7 +384,7 @@ func (c container) stop(ctx context.Context, noted *transit.Container) error {
 	if err != nil {
 		return err
 	}
-	if err := record.Runtime.Signal(ctx, c.ID, first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
+	if err := record.Runtime.Stop(ctx, c.ID, first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
 		return err
 	}
 	noted.Spared = false
