@@ -11,13 +11,18 @@ bugs:
   - name: undeclared-directory-stays-behind
     kind: lost data
     text: >-
-      A program has only looked a file up, in an undeclared directory. After a move it reads the target's file of that name.
+      A directory in which a program has only looked files up stays behind, so after a move it reads the target's files. Declare it with `perch run --volume`.
     scripts: [undeclared-directory-stays-behind]
   - name: programs-of-0-4-move-without-their-files
     kind: lost data
     text: >-
-      After a finished upgrade, a drain moves a program that 0.4 started. The dry run and the drain exit 0, and the program then lacks the row that it had synced to its file.
+      A program that 0.4 started moves without its files, though the dry run and the drain succeed. Restart it before it moves.
     scripts: [programs-of-0-4-move-without-their-files]
+  - name: move-splits-descriptors-that-two-containers-share
+    kind: lost data
+    text: >-
+      If one container of a pod has passed another an open file or an eventfd, each has its own after a live move. One then overwrites the other's writes, and events never arrive. Move such a pod cold.
+    scripts: [move-splits-descriptors-that-two-containers-share]
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
@@ -29,6 +34,11 @@ bugs:
     text: >-
       On a processor with protection keys and AMX, a moved Node.js died at its first `fetch`, and so did a program that uses AMX. That state is now carried, but this has never run on such a processor, where alone the script can fail. Try a move there before you rely on it.
     scripts: [holds-node-fetches-after-a-move]
+  - name: files-get-new-inode-numbers
+    kind: wrong answer
+    text: >-
+      A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
+    scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
   - name: dry-run-gives-one-path-to-two-tasks
     kind: wrong answer
     text: >-
@@ -44,16 +54,11 @@ bugs:
     text: >-
       A process's start time in `/proc/PID/stat` becomes that of the restore, so a lock that names its holder by id and start time looks stale.
     scripts: [move-changes-the-start-time-of-a-process]
-  - name: move-cuts-a-walk-of-a-tree-short
+  - name: runc-exec-after-a-move-has-another-clock
     kind: wrong answer
     text: >-
-      GNU `find` is moved while deep in a volume. It gives up with an error after 2,000 of 4,000 files.
-    scripts: [move-cuts-a-walk-of-a-tree-short]
-  - name: move-makes-tail-repeat-a-log
-    kind: wrong answer
-    text: >-
-      After a move, `tail -F` takes its log for a new one when that is next touched, and ships every line again.
-    scripts: [move-makes-tail-repeat-a-log]
+      Under runc 1.1 alone, a process of `perch-runc exec` in a moved container has the target's uptime, and not the container's.
+    scripts: [runc-exec-after-a-move-has-another-clock]
   - name: criu-move-changes-a-socket-pairs-peer
     kind: wrong answer
     text: >-
@@ -69,10 +74,15 @@ bugs:
     text: >-
       A router is cut off with one host. `db` is deleted and created again, and 4 s later that router still gives the dead address.
     scripts: [cut-off-router-names-a-deleted-task]
+  - name: copy-hides-a-failed-network-probe
+    kind: wrong answer
+    text: >-
+      A pod whose TCP, HTTP or gRPC readiness probe begins to fail while it is copied stays in its Services until the move ends.
+    scripts: [copy-hides-a-failed-network-probe]
   - name: precopy-keeps-a-new-mapping-from-merging
     kind: wrong answer
     text: >-
-      During one move, 143 and 227 calls of `mremap` across an old mapping and a new neighbour failed.
+      While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail.
     scripts: [precopy-keeps-a-new-mapping-from-merging]
   - name: small-tmpfs-loses-a-pipes-link-and-a-socket
     kind: wrong answer
@@ -84,6 +94,11 @@ bugs:
     text: >-
       A container renames or removes `/etc/mtab`. After a live move it is back.
     scripts: [move-brings-back-a-file-that-podman-made]
+  - name: move-forgets-a-multicast-interfaces-index
+    kind: wrong answer
+    text: >-
+      An IPv4 socket chose loopback for its multicast by index (`ip_mreqn`). After a move `sendto` succeeds, but the group there hears nothing.
+    scripts: [move-forgets-a-multicast-interfaces-index]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -110,6 +125,12 @@ bugs:
       If a peering ended after the backup, and every host has rebooted, a restore lets those two tenants reach each other again. Check the peerings after a restore.
     tests:
       - {package: internal/store/state, name: TestARestoreRevivesNoEndedPeering}
+  - name: shared-certificate-outlives-a-change-over-of-two-hosts
+    kind: hole
+    text: >-
+      If two hosts share one cluster directory and change over after a revocation, the shared `host.pem` works at their address until the next revocation. Change over before you revoke.
+    tests:
+      - {package: internal/store/state, name: TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate}
   - name: sqlite-moves-only-cold
     kind: other promise
     text: >-
@@ -120,7 +141,7 @@ bugs:
   - name: replaced-image-file-stops-a-drain
     kind: other promise
     text: >-
-      A container has a file of its image open or mapped that it has since replaced or deleted, as after a package's upgrade. The dry run exits 0, but the dump fails, and the container had not moved after 20 s of a drain.
+      A container cannot move live while it has a file of its image open or mapped that it has since replaced or deleted, as after a package's upgrade. Move it cold.
     scripts: [replaced-image-file-stops-a-drain]
   - name: cold-move-empties-a-containers-tmpfs
     kind: other promise
@@ -142,6 +163,56 @@ bugs:
     text: >-
       A task that calls its own TCP or UDP server on 0.0.0.0 by its own name is refused.
     scripts: [ipv4-server-refuses-its-own-task]
+  - name: readers-of-one-volume-cannot-move
+    kind: other promise
+    text: >-
+      Programs that declare the same `--volume` cannot move, even if they only read it. Install those files on every host, and do not declare them.
+    scripts: [readers-of-one-volume-cannot-move]
+  - name: addrconfig-client-picks-unreachable-ipv4
+    kind: other promise
+    text: >-
+      Behind gateways that pass only IPv6, a lookup with `AI_ADDRCONFIG` lists an outside name's IPv4 address first, and a client that tries no other fails. Ask for IPv6.
+    scripts: [addrconfig-client-picks-unreachable-ipv4]
+  - name: jvm-cannot-move-where-tmp-is-shared
+    kind: other promise
+    text: >-
+      A JVM cannot move live between hosts that share `/tmp`, since it locks a file there. Pass `-XX:-UsePerfData`.
+    scripts: [jvm-cannot-move-where-tmp-is-shared]
+  - name: empty-temporary-file-is-taken-for-sqlite
+    kind: other promise
+    text: >-
+      A process that has SQLite's code, and an empty temporary file open, is refused a live move as if that were a new database. It can move once it has written or closed the file.
+    scripts: [empty-temporary-file-is-taken-for-sqlite]
+  - name: containerd-client-that-names-a-container-blocks-its-cold-move
+    kind: other promise
+    text: >-
+      While an unrelated `ctr run --rm IMAGE client prog --host db` runs on the host, the container `db`, which has no `--rm`, is refused a cold move: "the task cannot be started afresh on another host".
+    scripts: [containerd-client-that-names-a-container-blocks-its-cold-move]
+  - name: podman-refused-sidecar-keeps-the-sources-copy
+    kind: other promise
+    text: >-
+      `podman run --network container:db` is refused in mid-move, which leaves a created container. The move commits, but the source can never remove its db ("has dependent containers"), and every move back there aborts, until someone removes the sidecar by hand.
+    scripts: [podman-refused-sidecar-keeps-the-sources-copy]
+  - name: podman-pod-with-a-volume-never-moves
+    kind: other promise
+    text: >-
+      A pod made with `podman pod create --volume` is refused its moves, since its own infra container counts as another user of the volume.
+    scripts: [podman-pod-with-a-volume-never-moves]
+  - name: podman-stand-in-takes-seven-of-the-pids-limit
+    kind: other promise
+    text: >-
+      After a move, seven threads of Perch's count against a Podman container's `--pids-limit`. Raise the limit by that many.
+    scripts: [podman-stand-in-takes-seven-of-the-pids-limit]
+  - name: containerd-cold-move-leaves-a-stopped-first-container
+    kind: other promise
+    text: >-
+      The container that made the task's namespace is stopped, and its sidecar runs. A cold move commits, and leaves the first one and its files on the source without a word.
+    scripts: [containerd-cold-move-leaves-a-stopped-first-container]
+  - name: containerd-task-never-moves-after-its-first-container
+    kind: other promise
+    text: >-
+      A successor joined through /proc/PID/ns/net, and the first container was deleted. A dry run passes, and the live move aborts with only "runc: no such file or directory".
+    scripts: [containerd-task-never-moves-after-its-first-container]
   - name: tenants-pod-with-a-liveness-probe-never-moves
     kind: other promise
     text: >-
@@ -184,6 +255,11 @@ bugs:
     text: >-
       After a freeze or an outage of many seconds, a task's TCP can wait up to 5 s more, also beyond a gateway. No byte is lost.
     scripts: [tcp-sleeps-after-a-long-freeze, tcp-beyond-a-gateway-sleeps]
+  - name: ipv4-is-gone-after-an-address-is-removed
+    kind: other promise
+    text: >-
+      A container adds an IPv4 address to its interface and removes it. Its server on 0.0.0.0 is unreachable (5 s tried).
+    scripts: [ipv4-is-gone-after-an-address-is-removed]
   - name: checkpoint-delivers-a-message-again
     kind: other promise
     text: >-
