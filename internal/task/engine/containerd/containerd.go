@@ -224,7 +224,7 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 		if err != nil {
 			return err
 		}
-		err = ignoreMissing(task.Kill(lasting, signal)) // it may have ended of another's signal
+		err = ignoreMissing(task.Kill(lasting, signal))     // it may have ended of another's signal
 		if n.Container(c.ID()).Spared = false; err != nil { // which may have come after the signal
 			return err
 		}
