@@ -100,3 +100,6 @@ as 283 other messages were, and a planned fault then killed a host with its task
 
 **A wait for the wrong thing.** `TestAJobThatFinishesInAColdMoveIsNotStartedAgain` took over two minutes, close to its limit: it waited for its task's deletion while it held that task's move up.
 Waiting for the process to leave `/proc` then failed one run of two, since the id was of the machine's own PID namespace. It now looks there, and takes 4 s.
+
+**A killer that starved its victim.** `killed-dump-kills-the-task` ran out of time in six runs of six once cores were free. It stops and continues CRIU until a thread is diverted, and only yielded in between.
+On an idle core that gives CRIU microseconds a turn: 0.5 took 25 s to reach the trigger, and later builds met the move's limit of 30 s first. It now sleeps 0.2 ms. The trigger and the verdict are the same.

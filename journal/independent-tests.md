@@ -13,7 +13,7 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 | The fixes to files and room | b70f2c56 | 7, of which 6 are regressions | Busy files through six moves, three of them with 0.5 |
 | The fixes to a process's state | ae8e8f1d | 10, of which 8 are regressions | 112 moves of busy shells, Node, a JVM, Go and Python |
 | The fixes to sockets and names | ae8e8f1d | 4, of which 3 are regressions | Only five cases were run |
-| The fixes to runtimes | ae8e8f1d and later | At least 10, of which 3 are regressions | |
+| The fixes to runtimes | 6c97b2f1 | 10, of which 3 are regressions and 1 loses data | About 140 cold moves, with cancels and killed agents |
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
