@@ -47,7 +47,7 @@ bugs:
   - name: tmpfs-filled-in-mid-move-escapes-the-limit
     kind: wrong answer
     text: >-
-      Of a container's 33 MiB in a tmpfs, the 32 written during the copy no longer count against it.
+      What a container writes to a tmpfs while it is being copied no longer counts against its memory limit after the move.
     scripts: [tmpfs-filled-in-mid-move-escapes-the-limit]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
@@ -72,7 +72,7 @@ bugs:
   - name: cut-off-router-names-a-deleted-task
     kind: wrong answer
     text: >-
-      A router is cut off with one host. `db` is deleted and created again, and 4 s later that router still gives the dead address.
+      A router that is cut off from the store goes on giving a deleted task's address, even after a new task has taken the name.
     scripts: [cut-off-router-names-a-deleted-task]
   - name: copy-hides-a-failed-network-probe
     kind: wrong answer
@@ -112,7 +112,7 @@ bugs:
   - name: going-back-in-mid-move-leaves-a-program-frozen
     kind: crash or hang
     text: >-
-      Before `upgrade finish`, a source's agent is stopped cleanly during a freeze and started at 0.4. The move aborts and the task is listed as running, but its program has not answered 35 s later.
+      If a source's agent goes back to 0.4 during a freeze, the move aborts and the task is listed as running, but its program stays stopped. Let moves end before you go back.
     scripts: [going-back-in-mid-move-leaves-a-program-frozen]
   - name: root-task-reaches-the-keys
     kind: hole
@@ -146,12 +146,12 @@ bugs:
   - name: cold-move-empties-a-containers-tmpfs
     kind: other promise
     text: >-
-      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`. `docs/files.md` says that those are copied, and that it holds for cold moves too.
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does.
     scripts: [cold-move-empties-a-containers-tmpfs]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
-      A `k8s-file` log at a `--log-opt path` is not copied, so `podman logs` is empty after the move.
+      A Podman container's log at a `--log-opt path` is not copied, so `podman logs` is empty after a move.
     scripts: [podman-move-leaves-a-log-with-its-own-path]
   - name: going-back-orphans-a-moved-program
     kind: other promise
@@ -161,7 +161,7 @@ bugs:
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
     text: >-
-      A task that calls its own TCP or UDP server on 0.0.0.0 by its own name is refused.
+      A task that calls its own server on 0.0.0.0 by its own name is refused. Use `NAME.ipv4`.
     scripts: [ipv4-server-refuses-its-own-task]
   - name: readers-of-one-volume-cannot-move
     kind: other promise
@@ -206,12 +206,12 @@ bugs:
   - name: containerd-cold-move-leaves-a-stopped-first-container
     kind: other promise
     text: >-
-      The container that made the task's namespace is stopped, and its sidecar runs. A cold move commits, and leaves the first one and its files on the source without a word.
+      Under containerd, if a task's first container has stopped and its sidecar runs, a cold move leaves the first and its files on the source, without a word.
     scripts: [containerd-cold-move-leaves-a-stopped-first-container]
   - name: containerd-task-never-moves-after-its-first-container
     kind: other promise
     text: >-
-      A successor joined through /proc/PID/ns/net, and the first container was deleted. A dry run passes, and the live move aborts with only "runc: no such file or directory".
+      Under containerd, a container that joined a task by `/proc/PID/ns/net` cannot move live once the first is deleted, though a dry run passes.
     scripts: [containerd-task-never-moves-after-its-first-container]
   - name: tenants-pod-with-a-liveness-probe-never-moves
     kind: other promise
@@ -258,7 +258,7 @@ bugs:
   - name: ipv4-is-gone-after-an-address-is-removed
     kind: other promise
     text: >-
-      A container adds an IPv4 address to its interface and removes it. Its server on 0.0.0.0 is unreachable (5 s tried).
+      If a container adds an IPv4 address to its interface and removes it, its servers on 0.0.0.0 are no longer reached.
     scripts: [ipv4-is-gone-after-an-address-is-removed]
   - name: checkpoint-delivers-a-message-again
     kind: other promise
