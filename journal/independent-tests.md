@@ -17,8 +17,10 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
-**Not yet tested independently:** the mends of those regressions, with the tests that they changed; a killed dump; full disks, power cuts and racing claims under the new receiver; UDP to Services; floods, fragments and shifted ports.
+**Not yet tested independently:** the mends of those regressions; a killed dump; full disks, power cuts and racing claims under the new receiver; UDP to Services; floods, fragments and shifted ports.
 The record has not been checked against the promises of upgrades, monitoring, security, runtimes, Kubernetes or IPv4.
 
 **Changed tests.** The testers read each test that the first fixes had changed. Three are weaker, since they no longer move an open SQLite database; [that bug](bugs/sqlite-does-not-know-its-copy.md) is listed, with tests of its own.
 `TestRouteToOutsideIsAddedLateAndYieldsToAnother` has a narrower trigger, and the set-up of `preempted-twin-kills-its-pod` checks a little less. Three narrowed tests of borrowed files got their cases back.
+A second reader then checked the tests that the mends had changed. Three had lost a check, which each has again: a finished job's deletion, an unprobed twin's readiness, and neighbours with no volume.
+`killed-dump-kills-the-task` is as strict as before, but would still take a move's timeout for its kill.

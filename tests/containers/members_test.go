@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/client"
 )
 
 // inMidMove calls f once the source has listed a task's containers, and before it stops any. It returns the move's result.
@@ -32,6 +33,7 @@ func TestAJobThatFinishesInAColdMoveIsNotStartedAgain(t *testing.T) {
 		t.Fatal("the move committed")
 	}
 	s.a.awaitSettled()
+	s.awaitState(id, client.TaskDeleted)
 	s.equal("what runs", s.a.run("podman", "ps", "--quiet"), "")
 	s.equal("its life", s.a.run("cat", "/var/lib/containers/storage/volumes/data/_data/life"), "start\nTERM")
 }

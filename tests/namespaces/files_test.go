@@ -183,6 +183,24 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	two.shell("one two later common second installed", "cd /srv; cat one two settings db2/table models/model")
 }
 
+func TestCRIUKeepsApartTheFilesOfNeighboursWithNoVolume(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	s := newCRIUSite(t, 0, 1)
+	s.put(0, "/srv/settings", "common")
+	one, two := s.puppet(0), s.puppet(0)
+	one.shell("common", "cd /srv; echo one >one; echo one >>both; cat settings")
+	two.shell("common", "cd /srv; echo two >two; echo two >>both; cat settings")
+	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/both", two.id))
+	two.shell("", "rm /srv/both")
+	s.move(one.id, 1)
+	one.shell("one common", "cd /srv; test ! -e two; cat one settings")
+	two.shell("", "echo later >>/srv/two")
+	s.exits(one.process, 0)
+	s.move(two.id, 1)
+	two.shell("one two later common", "cd /srv; cat one two settings")
+}
+
 func TestCRIUCarriesVolumesWholeAndNoOtherDirectory(t *testing.T) {
 	t.Parallel()
 	need(t, "python3")

@@ -143,6 +143,12 @@ func TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove(t *testing.T) {
 			twin.Status = status
 			w.must(w.Status().Update(w.Context(), twin))
 		}
+		w.copying = func() {
+			time.Sleep(poll)
+			if synctest.Wait(); isReady(w.twin()) != isReady(w.living()) {
+				w.Errorf("in the copy the pod has %v, and its twin %v", w.living().Status.Conditions, w.twin().Status.Conditions)
+			}
+		}
 		w.start()
 		w.run(1, nil)
 		report(corev1.PodStatus{PodIP: address, ContainerStatuses: []corev1.ContainerStatus{{Started: new(true)}}})
