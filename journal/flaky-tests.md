@@ -103,3 +103,6 @@ Waiting for the process to leave `/proc` then failed one run of two, since the i
 
 **A killer that starved its victim.** `killed-dump-kills-the-task` ran out of time in six runs of six once cores were free. It stops and continues CRIU until a thread is diverted, and only yielded in between.
 On an idle core that gives CRIU microseconds a turn: 0.5 took 25 s to reach the trigger, and later builds met the move's limit of 30 s first. It now sleeps 0.2 ms. The trigger and the verdict are the same.
+
+**Not explained: a leader that changed.** `TestJSON` failed once in CI, since the replica that it had found leading no longer led: the store was in its fifth term within 13 s. That run was the first with 99 more scripts
+beside the tests, many of which sync the disk that these stores use. That is a guess. Those scripts, which all gave their expected results, are out of CI again until the cause is found.
