@@ -46,6 +46,8 @@ type rig struct {
 	linkFree time.Time
 	// mtu is that of every host's link.
 	mtu int
+	// unread says that tasks have messages unread when they freeze.
+	unread bool
 	// outside is what was sent to the store and the routers.
 	outside []envelope
 }
@@ -68,7 +70,9 @@ type rigHost struct {
 
 // rigGuest's state is everything that it has been sent.
 type rigGuest struct {
+	rig         *rig
 	port        *Port
+	withheld    bool
 	state       []byte
 	running     bool
 	refused     bool // it has been given a packet back
@@ -233,7 +237,7 @@ func isStep(m wire.Message, step wire.Step) bool {
 }
 
 func (h *rigHost) Create(_ time.Time, port *Port, _, _ []byte) (Guest, error) {
-	h.guests[port.ID()] = &rigGuest{port: port}
+	h.guests[port.ID()] = &rigGuest{rig: h.rig, port: port}
 	return h.guests[port.ID()], nil
 }
 

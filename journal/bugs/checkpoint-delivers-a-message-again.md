@@ -1,16 +1,22 @@
-# A revived checkpoint delivers a message again (open)
+# A revived checkpoint delivered a message again
 
 **Found by** an independent check of clients' records, after the release.
 
-**How it shows.** A Go task moves with an unread message. Its target reads it, and dies before the source hears that it runs. After `perch task restart --from-checkpoint` the source's copy gets the same message.
+**How it showed.** A Go task moved with an unread message. Its target read it, and died before the source heard that it ran. After `perch task restart --from-checkpoint` the source's copy got the same message.
 
-**Cause.** `stream.ResetOld` delivers what the old streams had acknowledged, as is promised. It is also promised that no message reaches both copies.
+**Cause.** Both copies hold what was acknowledged and unread at the freeze, and a revival delivers that. The same held the other way round, for a source that thawed its task after the target had restored it.
 
-**Why the source cannot fix it.** The script and its control differ only in whether the target reads before it dies. The source receives the same packets in both. So delivering repeats the message in one, and dropping loses an acknowledged message in the other.
+**Fix.** The copy that runs withholds those streams, and claims them from the other host. That host yields once its own copy can never be revived. The store's closing of the move does as well, so a peer that is dead, or of 0.5, needs to say nothing.
+The claim is a flag that 0.5 ignores, and the answer goes only to a host that has claimed.
 
 | Considered, and not built | Why |
 |---|---|
-| Drop unread messages at a revival | It loses acknowledged data whenever the target dies before it runs. |
-| The target holds inherited messages until the source or the store knows that it runs | This would keep both promises. It adds a round trip to those streams, and a step to the handoff that hosts of 0.5 lack. It is the fix to try. |
+| Drop unread messages at a revival | It loses acknowledged data whenever the target dies before it runs. The source receives the same packets in both cases. |
+| Wait for the store alone | Every such stream would stall while the store has no majority. |
+| Keep the whole task frozen until then | The other copy is needed if this one fails to resume. |
 
-**Test.** The script `checkpoint-delivers-a-message-again`, which is expected to fail.
+**Tests.** `TestUnreadMessagesReachExactlyOneCopy`, `TestACommitDisclosesUnreadMessages`, `TestWithheldMessagesWaitAndThenComeAheadOfAnyError`, and the script `checkpoint-delivers-a-message-again`.
+That script now accepts a restart that is refused for want of a checkpoint, and asks for exactly one delivery where it allowed none.
+
+**Cost.** A stream with unread data waits one round trip between the hosts after the resume, and each resume looks at every stream. Neither was timed. If the other host is silent, the stream waits for the store, and so for a majority.
+No design avoids that: the silent host may be alive, with a majority that is about to revive its copy.
