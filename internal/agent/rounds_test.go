@@ -72,7 +72,7 @@ func (copierHost) Free(now time.Time, done func(time.Time, wire.Resources, error
 }
 
 func (h copierHost) Create(_ time.Time, port *Port, _, _ []byte) (Guest, error) {
-	h.guests[port.ID()] = &rigGuest{rig: h.rig, port: port}
+	h.guests[port.ID()] = &rigGuest{rig: h.rigHost.rig, port: port}
 	return &copier{rigGuest: h.guests[port.ID()], host: h}, nil
 }
 

@@ -65,7 +65,7 @@ func (d *device) openStack() error {
 			return err
 		}
 		id := d.ID
-		d.routes, err = d.KeepRoutes(func(err error) {
+		d.routes, err = d.KeepRoutes(d.index, func(err error) {
 			d.runtime.cfg.Logger.Warn("cannot give a task its routes again", "task", id, "error", err)
 		})
 		return err

@@ -341,6 +341,20 @@ func TestRoutesComeBackWithTheLink(t *testing.T) {
 	})
 }
 
+func TestIPv4RoutesComeBackAfterAnAddressIsRemoved(t *testing.T) {
+	task, _ := wiredPair(t)
+	const routes = "ip -4 route show table all dev perch0; ip -6 route show default"
+	task.shell("ip -6 route flush dev perch0")
+	before := task.shell(routes)
+	task.shell("ip address add 192.0.2.9/32 dev perch0; ip address del 192.0.2.9/32 dev perch0")
+	task.until(func() error {
+		if task.shell(routes) != before {
+			return unix.EAGAIN
+		}
+		return nil
+	})
+}
+
 func TestTheNextAgentLeavesDeletedRoutesDeleted(t *testing.T) {
 	task := wiredTask(t, self)
 	task.shell("ip -4 route flush dev perch0; ip -6 route flush dev perch0")

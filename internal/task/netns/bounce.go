@@ -2,6 +2,7 @@ package netns
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -11,14 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// KeepRoutes gives the device its routes again whenever the task brings it up, since Linux drops them as it goes down. It
-// must be called in the namespace, and lasts until the result is closed.
-func (a Attachment) KeepRoutes(failed func(error)) (io.Closer, error) {
+// KeepRoutes gives the device its routes again whenever Linux has dropped them: as it went down, or lost its last IPv4
+// address. It must be called in the namespace, with the device's index, and lasts until the result is closed.
+func (a Attachment) KeepRoutes(index int, failed func(error)) (io.Closer, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, os.NewSyscallError("socket", err)
 	}
-	if err := unix.Bind(fd, &unix.SockaddrNetlink{Groups: unix.RTMGRP_LINK}); err != nil {
+	if err := unix.Bind(fd, &unix.SockaddrNetlink{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR}); err != nil {
 		_ = unix.Close(fd)
 		return nil, os.NewSyscallError("bind", err)
 	}
@@ -31,11 +32,16 @@ func (a Attachment) KeepRoutes(failed func(error)) (io.Closer, error) {
 			if err != nil && !missed {
 				return
 			}
-			link := nl.DeserializeIfInfomsg(head[unix.SizeofNlMsghdr:])
-			if raised := link.Type == unix.ARPHRD_NONE && link.Change&link.Flags&unix.IFF_UP != 0; !raised && !missed {
+			mend, body := a.routeIfBare, head[unix.SizeofNlMsghdr:]
+			switch kind, link := binary.NativeEndian.Uint16(head[4:]), nl.DeserializeIfInfomsg(body); {
+			case missed:
+			case kind == unix.RTM_NEWLINK && int(link.Index) == index && link.Change&link.Flags&unix.IFF_UP != 0:
+			case kind == unix.RTM_DELADDR && int(nl.DeserializeIfAddrmsg(body).Index) == index:
+				mend = a.routeIPv4IfBare
+			default:
 				continue
 			}
-			if err := a.withLink(a.routeIfBare); err != nil && !errors.Is(err, ErrNotAttached) {
+			if err := a.withLink(mend); err != nil && !errors.Is(err, ErrNotAttached) {
 				failed(err)
 			}
 		}
@@ -45,7 +51,17 @@ func (a Attachment) KeepRoutes(failed func(error)) (io.Closer, error) {
 
 // routeIfBare routes a device that has been down, or is of an earlier release. Any other keeps a route of the agent's, and lacks only
 // what was deleted on purpose.
-func (a Attachment) routeIfBare(link netlink.Link) error {
+func (a Attachment) routeIfBare(link netlink.Link) error { return a.ifBare(link, a.route) }
+
+// routeIPv4IfBare follows an address's removal, which Linux announces before it drops the routes.
+func (a Attachment) routeIPv4IfBare(link netlink.Link) error {
+	if err := showIPv4(); err != nil { // which waits for the lock that the removal holds
+		return err
+	}
+	return a.ifBare(link, a.routeIPv4)
+}
+
+func (a Attachment) ifBare(link netlink.Link, route func(netlink.Link) error) error {
 	if a.Machine {
 		return nil
 	}
@@ -56,7 +72,7 @@ func (a Attachment) routeIfBare(link netlink.Link) error {
 	} else if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
 	}
-	return a.route(link)
+	return route(link)
 }
 
 func (a Attachment) route(link netlink.Link) error {
