@@ -47,14 +47,14 @@ func playRack(t *testing.T, fleet, containers string, programs ...string) *bench
 	return &r
 }
 
-// The images of the JVM and Node would take longer to install than all the rest. SQLite has the open bug sqlite-moves-only-cold.
+// The images of the JVM and Node would take longer to install than all the rest.
 func TestTheBenchmarkDrainsMixedPrograms(t *testing.T) {
 	groups := ""
-	for _, program := range []string{"redis", "redis-aof", "memcached"} {
+	for _, program := range []string{"redis", "redis-aof", "memcached", "sqlite"} {
 		groups += fmt.Sprintf("{name: %s, program: %[1]s, count: 1, data: 2MiB, volume: 1MiB, connections: 2, rate: 50},", program)
 	}
-	r := playRack(t, "hosts: 2, tasks: 3, store_replicas: 1", "groups: ["+groups+"]", "redis-server", "memcached")
-	if c := r.Containers; len(c.Moves) != 3 || len(r.StallByGroup) != 3 || min(c.CopyBytes, c.SentBytes) < 3*3<<20 {
+	r := playRack(t, "hosts: 2, tasks: 4, store_replicas: 1", "groups: ["+groups+"]", "redis-server", "memcached", "python3")
+	if c := r.Containers; len(c.Moves) != 4 || len(r.StallByGroup) != 4 || min(c.CopyBytes, c.SentBytes) < 4*3<<20 {
 		t.Errorf("it measured %+v, and %v", c, r.StallByGroup)
 	}
 }

@@ -57,7 +57,7 @@ var checks = []check{
 	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
 	{at: dumping, tree: checkNoUnnamed, remedy: "link or close it, or make it with O_EXCL"},
-	{at: running | dumping, tree: checkNoDatabase},
+	{at: running, tree: checkDatabases},
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},

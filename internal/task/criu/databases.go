@@ -1,124 +1,229 @@
 package criu
 
 import (
-	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
-	"regexp"
+	"slices"
+	"strconv"
 	"strings"
-	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/task/criu/sqlite"
+	"perch.example/perch/internal/task/criu/trace"
 	"perch.example/perch/mover"
 )
 
-// SQLite knows a process's open databases by their device and inode numbers, which no copy keeps. After a live move it
-// would refuse every write, or take a second connection for another process's and delete the log under the first.
-// journal/bugs/sqlite-does-not-know-its-copy.md has the attempt to keep those numbers.
+// SQLite knows a process's open databases by their device and inode numbers, which no copy keeps. It would refuse every write,
+// or take a second connection for another process's and delete the log under the first. So the source finds its records of
+// those numbers, and the target changes them before the copy runs. See journal/file-identity.md.
 
-const (
-	databaseHeader = "SQLite format 3\x00"
-	// databaseUnit divides the size of every database.
-	databaseUnit = 512
-	// asSQLite are the flags with which it opens one. A reader lacks the first, and a version before 3.31 the second.
-	asSQLite = unix.O_RDWR | unix.O_NOFOLLOW
-	// sqliteMessage is in every build.
-	sqliteMessage = "database disk image is malformed"
-)
+// databases is what the target needs for that.
+type databases struct {
+	// Records are by the id of each process in the tree's own PID namespace.
+	Records map[int][]sqlite.Record
 
-// databaseLock matches, in fdinfo, a lock that ends where SQLite's shared range does.
-var databaseLock = regexp.MustCompile(`(?m)^lock:.* POSIX .* 107374182[456] 1073742335$`)
+	changeable bool // any of them is
+}
 
-func checkNoDatabase(tree Tree) error {
-	return eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasPrefix(d.name, "/") {
-			return nil
-		}
-		return d.borrow(func(fd int) error {
-			if is, err := d.isDatabase(fd); err != nil || !is {
-				return err
-			}
-			return mover.Obstacle{Reason: fmt.Sprintf("SQLite has %s open, and would not know the copy for the same file", d.name), Remedy: "close the database"}
-		})
+// databasesStream makes a release that would ignore the records refuse the move, and quote this name.
+const databasesStream = carrierPrefix + "open SQLite databases"
+
+func (d databases) announce(out *sender) error {
+	if !d.changeable {
+		return nil
+	}
+	return out.stream(databasesStream, func(to io.Writer) error {
+		_, err := io.WriteString(to, "\n")
+		return err
 	})
 }
 
-// isDatabase reports whether it is one that can change. An encrypted one shows only by its lock, and a new one by how
-// SQLite opens files.
-func (d descriptor) isDatabase(fd int) (bool, error) {
-	var file unix.Stat_t
-	if err := unix.Fstat(fd, &file); err != nil || file.Mode&unix.S_IFMT != unix.S_IFREG || file.Nlink == 0 || file.Size%databaseUnit != 0 {
-		return false, os.NewSyscallError("fstat", err)
-	}
-	flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-	if err != nil || flags&(unix.O_WRONLY|unix.O_APPEND|unix.O_DIRECT|unix.O_PATH) != 0 {
-		return false, os.NewSyscallError("fcntl", err)
-	}
-	var system unix.Statfs_t
-	if err := unix.Fstatfs(fd, &system); err != nil || flags&unix.O_RDWR == 0 && (system.Flags&unix.ST_RDONLY != 0 || file.Mode&0o222 == 0) {
-		return false, os.NewSyscallError("fstatfs", err)
-	}
-	info, err := readProc(procPath(d.pid, fmt.Sprintf("task/%d/fdinfo/%d", d.pid, d.number)))
-	switch {
-	case err != nil || databaseLock.Match(info):
-		return true, err
-	case flags&asSQLite == 0:
-		return false, nil
-	case file.Size == 0 && flags&asSQLite == asSQLite && !strings.Contains(string(info), "\nlock:"):
-		return hasSQLite(d.pid)
-	case file.Size == 0 || file.Blocks == 0: // as the kernel's own files have, which a read may change
-		return false, nil
-	}
-	header := make([]byte, len(databaseHeader))
-	if _, err = unix.Pread(fd, header, 0); string(header) != databaseHeader {
-		return false, os.NewSyscallError("pread", err)
-	}
-	return hasSQLite(d.pid)
-}
-
-// searched says whether each file of code has SQLite, so that the freeze need not read it again.
-var searched sync.Map
-
-// hasSQLite reports whether a process's code does, which may be linked statically.
-func hasSQLite(pid int) (bool, error) {
-	maps, err := readProc(procPath(pid, "maps"))
-	for line := range strings.Lines(string(maps)) {
-		var start, end uint64
-		var access string
-		if _, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); access != "r-xp" || !strings.Contains(line, "/") {
-			continue
-		}
-		if has, err := searchCode(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end))); has || err != nil && !gone(err) {
-			return has, err
+// translate takes the caller's id for each process of the restored tree.
+func (d databases) translate(ids map[int]int) error {
+	for process, records := range d.Records {
+		if err := sqlite.Translate(ids[process], records, func(number int) (sqlite.ID, error) {
+			var file unix.Stat_t
+			err := borrow(ids[process], number, func(fd int) error { return os.NewSyscallError("fstat", unix.Fstat(fd, &file)) })
+			return sqlite.ID{Dev: file.Dev, Ino: file.Ino}, err
+		}); err != nil {
+			return fmt.Errorf("tell SQLite in process %d of its databases' copies: %w", process, err)
 		}
 	}
-	return false, err
+	return nil
 }
 
-func searchCode(path string) (bool, error) {
-	var file unix.Stat_t
-	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
-		return false, os.NewSyscallError("stat", err)
+// A databaseSurvey follows a tree's connections through a move, so that the freeze need not search for those that have lasted.
+type databaseSurvey struct {
+	processes map[int]*sqlite.Survey
+	found     databases
+}
+
+// update is exact for a tree that is stopped. For one that runs, it only finds where to look then.
+func (s *databaseSurvey) update(tree Tree, stopped bool) error {
+	if s.found = (databases{}); s.processes == nil {
+		s.processes = map[int]*sqlite.Survey{}
 	}
-	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
-	if has, known := searched.Load(version); known {
-		return has.(bool), nil
-	}
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false, os.NewSyscallError("open", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	const step = 1 << 20
-	has, piece := false, make([]byte, step+len(sqliteMessage))
-	for at := int64(0); at < file.Size && !has; at += step {
-		n, err := unix.Pread(fd, piece, at)
+	return tree.eachProcess(func(pid int, state status) error {
+		suspects, files, err := listSuspects(process{pid: pid, status: state})
+		if err != nil || len(suspects) == 0 {
+			return err
+		}
+		survey := cmp.Or(s.processes[pid], new(sqlite.Survey))
+		if s.processes[pid] = survey; !stopped {
+			_ = survey.Update(pid, files, nil) // or the freeze meets that failure
+			return nil
+		}
+		threads, err := stoppedThreads(pid)
+		if err == nil {
+			err = survey.Update(pid, files, threads)
+		}
 		if err != nil {
-			return false, os.NewSyscallError("pread", err)
+			return fmt.Errorf("process %q: %w", state.name, err)
 		}
-		has = bytes.Contains(piece[:n], []byte(sqliteMessage))
+		return s.found.add(state.ownID, suspects, survey)
+	})
+}
+
+func (d *databases) add(process int, suspects []suspect, survey *sqlite.Survey) error {
+	for _, s := range suspects {
+		known := survey.Knows(s.number)
+		if s.needsConnection() && !known || s.changeable && (survey.Mistakes(s.number) || known && !trace.Supported) {
+			return s.obstacle()
+		}
+		d.changeable = d.changeable || s.changeable && known
 	}
-	searched.Store(version, has)
-	return has, nil
+	if records := survey.Records(); records != nil && d.Records == nil {
+		d.Records = map[int][]sqlite.Record{process: records}
+	} else if records != nil {
+		d.Records[process] = records
+	}
+	return nil
+}
+
+func (s suspect) obstacle() error {
+	return mover.Obstacle{
+		Reason: fmt.Sprintf("process %q has the SQLite database %s open in an unknown way, and might not know the copy for the same file", s.process.name, s.name),
+		Remedy: "close the database",
+	}
+}
+
+func stoppedThreads(pid int) ([]sqlite.Thread, error) {
+	tids, err := threadsOf(pid)
+	if err != nil {
+		return nil, err
+	}
+	return spread(tids, func(share []int) (all []sqlite.Thread, _ error) {
+		for _, tid := range share {
+			call, err := callOf(tid)
+			if err != nil {
+				return nil, err
+			} else if call == "" {
+				continue
+			}
+			var t sqlite.Thread
+			number, rest, _ := strings.Cut(call, " ")
+			if t.Call, err = strconv.ParseInt(number, 10, 64); err == nil && t.Call < 0 {
+				_, err = fmt.Sscan(rest, &t.Stack)
+			} else if err == nil {
+				_, err = fmt.Sscan(rest, &t.Args[0], &t.Args[1], &t.Args[2], &t.Args[3], &t.Args[4], &t.Args[5], &t.Stack)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read the call of thread %d: %w", tid, err)
+			}
+			all = append(all, t)
+		}
+		return all, nil
+	})
+}
+
+// findDatabases comes before the freeze, and spares that of a tree without SQLite a look at its descriptors.
+func (t *Tree) findDatabases() {
+	var has bool
+	_ = t.eachProcess(func(pid int, _ status) error { // or readDatabases meets that failure
+		if !has {
+			has, _ = hasSQLite(pid)
+		}
+		return nil
+	})
+	if t.databases = nil; has {
+		t.databases = new(databaseSurvey)
+		_ = t.databases.update(*t, false)
+	}
+}
+
+// stopOutsideSQLite lets a tree run on for a moment whenever the stop has caught SQLite with a file's numbers in hand, or with a
+// descriptor that has no connection yet.
+func (b *brake) stopOutsideSQLite(tree Tree) ([]zombie, error) {
+	const fewest, patience, longest = 50, 500 * time.Millisecond, 5 * time.Second
+	for tries, began := 1, time.Now(); ; tries++ {
+		told, err := b.stopBetweenEvents(tree)
+		if err != nil || tree.databases == nil {
+			return told, err
+		}
+		err = tree.databases.update(tree, true)
+		stamp.At("source: databases surveyed")
+		if _, unknown := errors.AsType[mover.Obstacle](err); !unknown && !errors.Is(err, sqlite.ErrBusy) {
+			return told, err
+		} else if unhidden := b.hideStops(tree, told); unhidden != nil {
+			return nil, unhidden
+		} else if spent := time.Since(began); spent > longest || spent > patience && tries >= fewest {
+			return nil, withRemedy(err, "try again")
+		} else if err := b.release(tree.Root); err != nil {
+			return nil, err
+		}
+		time.Sleep(time.Duration(tries) * 200 * time.Microsecond)
+	}
+}
+
+// readDatabases is for a tree that has been dumped. It may have loaded SQLite since its move began.
+func readDatabases(tree Tree) (databases, error) {
+	if tree.databases != nil {
+		return tree.databases.found, nil
+	}
+	var s databaseSurvey
+	err := s.update(tree, true)
+	return s.found, err
+}
+
+// checkDatabasesKnown is for a restored tree whose source has sent no records. It fails unless they are right as they are.
+func checkDatabasesKnown(tree Tree) error { return new(databaseSurvey).update(tree, true) }
+
+// checkDatabases finds, in a running tree, a database that stays open without a connection. It leaves those that have SQLite's
+// flags to the freeze, since a search may miss connections that come and go.
+func checkDatabases(tree Tree) error {
+	return tree.eachProcess(func(pid int, state status) error {
+		suspects, files, err := listSuspects(process{pid: pid, status: state})
+		var survey sqlite.Survey
+		for _, s := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.needsConnection() }) {
+			if !trace.Supported {
+				return s.obstacle()
+			} else if err == nil && s.flags&unix.O_NOFOLLOW == 0 {
+				err = s.blame(s.borrow(func(fd int) error { return s.checkConnected(fd, files, &survey) }))
+			}
+		}
+		return err
+	})
+}
+
+// checkConnected takes a copy of the descriptor, which shows whether that has stayed open.
+func (s suspect) checkConnected(fd int, files map[int]sqlite.File, survey *sqlite.Survey) error {
+	const looks = 3
+	if is, err := s.examine(fd); !is || err != nil || s.id != files[s.number].ID { // the number is another file's by now
+		return err
+	}
+	for range looks {
+		err := survey.Update(s.pid, files, nil)
+		if errors.Is(err, sqlite.ErrBusy) || survey.Knows(s.number) || !s.isTwin(descriptor{pid: os.Getpid(), number: fd, name: s.name}) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.obstacle()
 }

@@ -26,13 +26,14 @@ type omitted struct {
 	Told        []toldSet     `json:"told,omitempty"`
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
 	CgroupFiles []string      `json:"cgroup_files,omitempty"`
+	Databases   databases     `json:"databases,omitzero"`
 
 	late []lateAlarm // at the target
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [9]error
+	var errs [10]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
@@ -43,6 +44,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Semaphores, errs[6] = readSemaphores(tree, view)
 	o.Told, errs[7] = readTold(o.sets, view)
 	o.CgroupFiles, errs[8] = readCgroupFiles(tree)
+	o.Databases, errs[9] = readDatabases(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -131,7 +133,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 		return err
 	}
 	if o.Inventory == nil { // as from a supervisor of 0.5, which lets a database go
-		return checkNoDatabase(tree)
+		return checkDatabasesKnown(tree)
+	} else if err := o.Databases.translate(ids); err != nil {
+		return err
 	}
 	if err := o.Inventory.impose(tree, ids); err != nil {
 		return err

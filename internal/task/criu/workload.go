@@ -28,6 +28,8 @@ type Tree struct {
 	still []process
 	// watches are those on files that it had as its move began.
 	watches []descriptor
+	// databases has what is known of its processes that use SQLite.
+	databases *databaseSurvey
 	// settings are those of its network namespace, in the freeze.
 	settings Settings
 	// input is a program's Dumped.Input, which is known beforehand.

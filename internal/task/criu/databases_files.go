@@ -1,0 +1,155 @@
+package criu
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/sqlite"
+)
+
+// This file picks the descriptors for whose sake a process's memory is searched for SQLite's connections.
+
+const (
+	databaseHeader = "SQLite format 3\x00"
+	// asSQLite are the flags with which it opens one. A reader lacks the first, and a version before 3.31 the second.
+	asSQLite = unix.O_RDWR | unix.O_NOFOLLOW
+	// sqliteMessage is in every build.
+	sqliteMessage = "database disk image is malformed"
+)
+
+var (
+	// databaseLock matches, in fdinfo, a lock that ends where SQLite's shared range does.
+	databaseLock = regexp.MustCompile(`(?m)^lock:.* POSIX .* 107374182[456] 1073742335$`)
+	// besideDatabase matches the names of SQLite's other files.
+	besideDatabase = regexp.MustCompile(`-(journal|wal|shm)$`)
+)
+
+// A suspect is a descriptor that SQLite may have opened as a database.
+type suspect struct {
+	descriptor
+	id    sqlite.ID
+	flags int
+	// evident says that the file is a database, by its header or a lock. A new or encrypted one may show neither.
+	evident bool
+	// changeable says that something could write to it, and open it again.
+	changeable bool
+}
+
+// needsConnection reports whether a move would be unsafe if none were found for it.
+func (s suspect) needsConnection() bool { return s.evident && s.changeable }
+
+// listSuspects returns a process's, and the same as package sqlite takes them.
+func listSuspects(p process) (all []suspect, files map[int]sqlite.File, err error) {
+	var logs []string
+	err = eachDescriptor(Tree{still: []process{p}}, func(d descriptor) error {
+		if !strings.HasPrefix(d.name, "/") {
+			return nil
+		} else if database, is := strings.CutSuffix(d.name, "-wal"); is {
+			logs = append(logs, database)
+		}
+		return d.borrow(func(fd int) error {
+			s := suspect{descriptor: d}
+			is, err := s.examine(fd)
+			if is && err == nil {
+				all = append(all, s)
+			}
+			return err
+		})
+	})
+	files = map[int]sqlite.File{}
+	for _, s := range all {
+		files[s.number] = sqlite.File{ID: s.id, Logged: slices.Contains(logs, s.name)}
+	}
+	return all, files, err
+}
+
+// examine fills it in, and reports whether it is one.
+func (s *suspect) examine(fd int) (_ bool, err error) {
+	var file unix.Stat_t
+	if err := unix.Fstat(fd, &file); err != nil || file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return false, os.NewSyscallError("fstat", err)
+	}
+	s.flags, err = unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	if err != nil || s.flags&(unix.O_WRONLY|unix.O_APPEND|unix.O_DIRECT|unix.O_PATH) != 0 {
+		return false, os.NewSyscallError("fcntl", err)
+	}
+	var system unix.Statfs_t
+	if err := unix.Fstatfs(fd, &system); err != nil {
+		return false, os.NewSyscallError("fstatfs", err)
+	}
+	s.id = sqlite.ID{Dev: file.Dev, Ino: file.Ino}
+	s.changeable = file.Nlink > 0 && (s.flags&unix.O_RDWR != 0 || system.Flags&unix.ST_RDONLY == 0 && file.Mode&0o222 != 0)
+	info, err := readProc(procPath(s.pid, fmt.Sprintf("task/%d/fdinfo/%d", s.pid, s.number)))
+	if s.evident = databaseLock.Match(info); err != nil || s.evident {
+		return true, err
+	}
+	const unit = 512 // which divides the size of every database
+	if file.Size%unit != 0 {
+		return false, nil
+	}
+	header := make([]byte, len(databaseHeader))
+	if file.Size > 0 && file.Blocks > 0 { // unlike the kernel's own files, which a read may change
+		if _, err := unix.Pread(fd, header, 0); err != nil {
+			return false, os.NewSyscallError("pread", err)
+		}
+	}
+	if string(header) == databaseHeader {
+		s.evident = s.flags&asSQLite != 0 // or it is more likely a download
+	} else if s.flags&unix.O_NOFOLLOW == 0 || file.Nlink == 0 || besideDatabase.MatchString(s.name) {
+		return false, nil
+	}
+	return hasSQLite(s.pid)
+}
+
+// searched says whether each file of code has SQLite, so that the freeze need not read it again.
+var searched sync.Map
+
+// hasSQLite reports whether a process's code does, which may be linked statically.
+func hasSQLite(pid int) (bool, error) {
+	maps, err := readProc(procPath(pid, "maps"))
+	for line := range strings.Lines(string(maps)) {
+		var start, end uint64
+		var access string
+		if _, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); access != "r-xp" || !strings.Contains(line, "/") {
+			continue
+		}
+		if has, err := searchCode(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end))); has || err != nil && !gone(err) {
+			return has, err
+		}
+	}
+	return false, err
+}
+
+func searchCode(path string) (bool, error) {
+	var file unix.Stat_t
+	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
+		return false, os.NewSyscallError("stat", err)
+	}
+	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
+	if has, known := searched.Load(version); known {
+		return has.(bool), nil
+	}
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false, os.NewSyscallError("open", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	const step = 1 << 20
+	has, piece := false, make([]byte, step+len(sqliteMessage))
+	for at := int64(0); at < file.Size && !has; at += step {
+		n, err := unix.Pread(fd, piece, at)
+		if err != nil {
+			return false, os.NewSyscallError("pread", err)
+		}
+		has = bytes.Contains(piece[:n], []byte(sqliteMessage))
+	}
+	searched.Store(version, has)
+	return has, nil
+}
