@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"perch.example/perch/tests/known"
 )
 
 // interpreter runs each line that it is sent, and answers with the value of r.
@@ -91,11 +89,11 @@ func TestCRIUCarriesAllThatAProgramDidToFiles(t *testing.T) {
 	p.expect("", `f = open("/dev/shm/count", "w+b"); f.truncate(4096); shm = mmap.mmap(f.fileno(), 0); f.close()`)
 	p.expect("", `unnamed = os.open("/srv/db", os.O_TMPFILE|os.O_EXCL|os.O_RDWR); listed = os.scandir("/srv/db/base"); next(listed)`) // neither is in the way
 	for i, to := range []int{1, 2, 0, 1} {
-		p.expect("", `db.execute("insert into t values (1)"); db.close(); shm[0] += 1; mapped[0] += 1; log.write(b"x")`)
+		p.expect("", `db.execute("insert into t values (1)"); shm[0] += 1; mapped[0] += 1; log.write(b"x")`)
 		p.shell("", fmt.Sprintf("rm -f /srv/db/segment-* /srv/lone-*; echo >/srv/db/segment-%d; echo >/srv/lone-%[1]d", i))
 		s.move(p.id, to)
 		p.expect(fmt.Sprint(i+1, i+1, i+1, i+1),
-			`db = connect(); r = f"{db.execute('select count(*) from t').fetchone()[0]} {shm[0]} {mapped[0]} {os.pread(log.fileno(), 9, 0).count(b'x')}"`)
+			`r = f"{db.execute('select count(*) from t').fetchone()[0]} {shm[0]} {mapped[0]} {os.pread(log.fileno(), 9, 0).count(b'x')}"`)
 		p.shell(fmt.Sprintf("600 /srv/db/segment-%d /srv/lone-%[1]d old new new old old o", i),
 			"cd /tmp; test ! -e renamed; test ! -e removed; stat -c %a mode; ls /srv/db/segment-* /srv/lone-*; cat moved closed kept/deep/x input /srv/db/base/unopened truncated")
 		s.eventually("only its own machine has its shared memory", func() bool { return len(must(filepath.Glob(s.disks+"/*/dev/shm/count"))) == 1 })
@@ -108,15 +106,17 @@ func TestAnOpenDatabaseLosesNoCommitToAMove(t *testing.T) {
 	need(t, "python3")
 	s := newCRIUSite(t, 0, 1)
 	p := s.puppet(0, "/srv/db")
-	p.expect("", `connect = lambda: sqlite3.connect("/srv/db/main", isolation_level=None); db = connect()`)
-	p.expect("", `db.executescript("pragma journal_mode=wal; create table t(x); insert into t values (1)")`)
-	refusal := s.tryMove(p.id, 1)
-	p.expect("", `other = connect(); other.execute("select * from t").fetchall(); other.close(); db.execute("insert into t values (2)")`)
-	p.expect("2", `r = connect().execute("select count(*) from t").fetchone()[0]`)
-	if refusal != nil && !strings.Contains(refusal.Error(), "SQLite has /srv/db/main open") {
-		t.Fatal(refusal)
+	p.expect("", `import tempfile; empty = tempfile.NamedTemporaryFile(dir="/srv/db")`)
+	p.expect("", `connect = lambda mode: sqlite3.connect("/srv/db/" + mode, isolation_level=None); dbs = {m: connect(m) for m in ("wal", "delete")}`)
+	const each = "for mode, db in dbs.items(): "
+	s.move(p.id, 1) // while they are still empty
+	p.expect("", each+`db.executescript(f"pragma journal_mode={mode}; create table t(x)")`)
+	for i, to := range []int{0, 1} { // by the second of which there is a spare descriptor
+		p.expect("", each+`db.execute("begin"); db.execute("insert into t values (1)")`)
+		s.move(p.id, to)
+		p.expect("", each+`db.execute("commit"); other = connect(mode); other.execute("select * from t").fetchall(); other.close(); db.execute("insert into t values (2)")`)
+		p.expect(fmt.Sprint(2*i+2, 2*i+2), `r = " ".join(str(connect(mode).execute("select count(*) from t").fetchone()[0]) for mode in dbs)`)
 	}
-	known.Fails(t, "sqlite-moves-only-cold", refusal)
 }
 
 func TestCRIURefusesATargetWithOtherFiles(t *testing.T) {

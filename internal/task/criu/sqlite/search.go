@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -42,8 +41,21 @@ func (m *memory) pieces(places []uint64) (all []piece) {
 			all = append(all, p)
 		}
 	}
-	slices.SortFunc(all, func(a, b piece) int { return cmp.Or(cmp.Compare(a.distance, b.distance), cmp.Compare(a.start, b.start)) })
+	slices.SortFunc(all, func(a, b piece) int {
+		return cmp.Or(cmp.Compare(a.distance, b.distance), cmp.Compare(a.start, b.start))
+	})
 	return all
+}
+
+// descriptors is a set of them. Their low bits rule out nearly every word of memory at one look.
+type descriptors struct {
+	low   [1 << 16]bool
+	files map[int]File
+}
+
+func (d *descriptors) has(fd int) bool {
+	_, has := d.files[fd]
+	return has
 }
 
 // search passes on the addresses that could be a unixFile of one of some descriptors, until consider has had enough.
@@ -54,6 +66,10 @@ func (m *memory) search(files map[int]File, places []uint64, consider func([]uin
 	}
 	defer func() { _ = pagemap.Close() }()
 	pieces := m.pieces(places)
+	wanted := &descriptors{files: files}
+	for fd := range files {
+		wanted.low[uint16(fd)] = true
+	}
 	var taken atomic.Int64
 	var considering sync.Mutex
 	var jobs errgroup.Group
@@ -61,7 +77,7 @@ func (m *memory) search(files map[int]File, places []uint64, consider func([]uin
 		jobs.Go(func() error {
 			buffer := make([]uint64, (pieceSize+fileSize)/word)
 			for i := taken.Add(1); i <= int64(len(pieces)); i = taken.Add(1) {
-				found, err := m.sift(pieces[i-1], pagemap, files, buffer)
+				found, err := m.sift(pieces[i-1], pagemap, wanted, buffer)
 				if err != nil {
 					return err
 				}
@@ -78,10 +94,8 @@ func (m *memory) search(files map[int]File, places []uint64, consider func([]uin
 }
 
 // sift reads only the pages that hold data, since a read of the others would map them.
-func (m *memory) sift(p piece, pagemap *os.File, files map[int]File, buffer []uint64) (found []uint64, _ error) {
+func (m *memory) sift(p piece, pagemap *os.File, wanted *descriptors, buffer []uint64) (found []uint64, _ error) {
 	const presentOrSwapped = 3 << 62
-	var f unixFile
-	const vfsAt, fdAt, unusedAt = int(unsafe.Offsetof(f.VFS) / word), int(unsafe.Offsetof(f.FD) / word), int(unsafe.Offsetof(f.Unused) / word)
 	pages := make([]uint64, (p.end-p.start)/page)
 	if _, err := pagemap.ReadAt(bytesOf(pages), int64(p.start/page*word)); errors.Is(err, io.EOF) {
 		return nil, unix.ESRCH
@@ -100,13 +114,22 @@ func (m *memory) sift(p piece, pagemap *os.File, files map[int]File, buffer []ui
 		if err := m.fill(bytesOf(w), start); err != nil {
 			return nil, err
 		}
-		for i, vfs := range w[vfsAt:][:count] {
-			if !isPointer(vfs) || !isPointer(w[i+unusedAt]) {
-				continue
-			} else if _, wanted := files[int(int32(w[i+fdAt]))]; wanted {
+		for i, fd := range w[fdWord:][:count] {
+			if wanted.low[uint16(fd)] && couldBeFile(w[i:]) && wanted.has(int(int32(fd))) {
 				found = append(found, start+uint64(i)*word)
 			}
 		}
 	}
 	return found, nil
+}
+
+// These are the words of a unixFile.
+const methodsWord, vfsWord, inodeWord, fdWord, errnoWord, unusedWord = 0, 1, 2, 3, 4, 6
+
+// couldBeFile follows no pointer, since each takes a system call. SQLite leaves the padding zero.
+func couldBeFile(w []uint64) bool {
+	const exclusiveLock, maxErrno = 4, 4095
+	optional := func(at uint64) bool { return at == 0 || isPointer(at) }
+	return isPointer(w[vfsWord]) && isPointer(w[unusedWord]) && optional(w[methodsWord]) && optional(w[inodeWord]) &&
+		uint16(w[fdWord]>>32) <= exclusiveLock && w[errnoWord] <= maxErrno
 }

@@ -28,12 +28,9 @@ def ledger(folder):
 
 def sqlite(folder):
     def run(sql):
-        while True:  # a live move makes an open connection read-only: see drain-makes-sqlite-read-only
-            db = sqlite3.connect(folder + "/db", isolation_level=None)
-            try: return db.execute(sql).fetchone()
-            except sqlite3.OperationalError as e:
-                if "readonly" not in str(e): raise
-            finally: db.close()
+        db = sqlite3.connect(folder + "/db", isolation_level=None)
+        try: return db.execute(sql).fetchone()
+        finally: db.close()
     run("create table if not exists t (n)")
     serve(lambda n: run(f"insert into t values ({n})"), lambda: run("select count(distinct n) from t")[0])
 

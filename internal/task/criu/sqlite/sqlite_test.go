@@ -1,0 +1,156 @@
+package sqlite
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// These tests lay SQLite's structures out in their own memory, in the states that a real one is in for microseconds.
+// Package criu tests with the real one.
+
+const ourFD, spareFD = 70_001, 70_002
+
+var ourID = ID{Dev: 0xfe01, Ino: 13}
+
+type heap struct {
+	bytes []byte
+	used  int
+	// file is for put to add.
+	file  unixFile
+	files map[int]File
+}
+
+func newHeap(t testing.TB, size int) *heap {
+	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(bytes) })
+	h := &heap{bytes: bytes, files: map[int]File{ourFD: {ID: ourID}}}
+	h.file = unixFile{
+		Methods: h.put(ioMethods{Version: 3}), VFS: h.put(vfs{Version: 3, FileSize: fileSize, Name: h.put([]byte("unix"))}),
+		Inode: h.put(unixInodeInfo{ID: ourID}), FD: ourFD, Unused: h.put(unixUnusedFd{FD: ourFD}),
+	}
+	return h
+}
+
+func (h *heap) put(value any) uint64 {
+	at := uint64(uintptr(unsafe.Pointer(&h.bytes[h.used])))
+	n, _ := binary.Encode(h.bytes[h.used:], binary.NativeEndian, value)
+	h.used += (n + word - 1) &^ (word - 1)
+	return at
+}
+
+// answer returns the address of a struct stat, with nothing near it.
+func (h *heap) answer(id ID) uint64 {
+	h.used += handlerDepth
+	defer func() { h.used += handlerDepth }()
+	return h.put([]uint64{id.Dev, id.Ino, 1, unix.S_IFREG | 0o644, 0, 0, 0, page})
+}
+
+func (h *heap) addSpare() {
+	h.files[spareFD] = File{ID: ourID}
+	h.file.Inode = h.put(unixInodeInfo{ID: ourID, Unused: h.put(unixUnusedFd{FD: spareFD})})
+}
+
+func (h *heap) writeInGo() {
+	h.file.Methods = h.put(ioMethods{Version: 3, Close: h.put(uint64(reflect.ValueOf(os.Getpid).Pointer()))})
+	h.file.Lock = reservedLock
+}
+
+func TestAProcessIsBusyWhileItMayHaveAnIDInHand(t *testing.T) {
+	const read, fstat = 0, 5
+	running := func(stack uint64) Thread { return Thread{Call: -1, Stack: stack} }
+	for name, c := range map[string]struct {
+		busy    bool
+		arrange func(*heap, *Thread)
+	}{
+		"idle":                {false, func(*heap, *Thread) {}},
+		"opening":             {true, func(h *heap, _ *Thread) { h.file.Methods, h.file.Inode = 0, 0 }},
+		"at the call's end":   {true, func(h *heap, t *Thread) { t.Call, t.Args[1] = fstat, h.answer(ourID) }},
+		"just after it":       {true, func(h *heap, t *Thread) { *t = running(h.answer(ourID) - 64) }},
+		"in the next call":    {false, func(h *heap, t *Thread) { t.Call, t.Stack = read, h.answer(ourID)-64 }},
+		"long returned":       {false, func(h *heap, t *Thread) { *t = running(h.answer(ourID) + page) }},
+		"another file's":      {false, func(h *heap, t *Thread) { *t = running(h.answer(ID{1, 2})) }},
+		"that, with a spare":  {true, func(h *heap, t *Thread) { h.addSpare(); *t = running(h.answer(ID{1, 2})) }},
+		"Go, without journal": {true, func(h *heap, _ *Thread) { h.writeInGo() }},
+		"Go, with a log":      {false, func(h *heap, _ *Thread) { h.writeInGo(); h.files[ourFD] = File{ourID, true} }},
+		"Go, reading":         {false, func(h *heap, _ *Thread) { h.writeInGo(); h.file.Lock-- }},
+		"Go, without locks": {true, func(h *heap, _ *Thread) {
+			h.writeInGo()
+			h.file.Lock, h.file.Path = 0, h.put([]byte("/db\x00nolock\x001\x00"))
+		}},
+		"in a signal's handler": {true, func(h *heap, t *Thread) {
+			t.Call, t.Stack = read, h.put([]uint64{0: 7, 20: h.answer(ourID) - 64, 23: 0x2b<<48 | 0x33})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, thread := newHeap(t, 1<<20), Thread{}
+			c.arrange(h, &thread)
+			s := Survey{places: []uint64{h.put(h.file)}}
+			if err := s.Update(os.Getpid(), h.files, []Thread{thread}); c.busy != errors.Is(err, ErrBusy) || !c.busy && (err != nil || len(s.Records()) != 1) {
+				t.Errorf("it found %v: %v", s.Records(), err)
+			}
+		})
+	}
+}
+
+func TestTheSearchFindsAConnectionAcrossAnyBoundary(t *testing.T) {
+	h := newHeap(t, 3*pieceSize)
+	var want []uint64
+	for end := 2 * page; end < len(h.bytes); end += page {
+		h.used = end - word*(1+len(want)%7)
+		want = append(want, h.put(h.file))
+	}
+	m, err := openMemory(os.Getpid(), os.O_RDONLY)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.close()
+	if err := m.search(h.files, nil, func(found []uint64) bool {
+		want = slices.DeleteFunc(want, func(at uint64) bool { return slices.Contains(found, at) })
+		return false
+	}); err != nil || len(want) > 0 {
+		t.Errorf("it missed %x: %v", want, err)
+	}
+}
+
+func TestTranslateChangesOnlyWhatTheSourceSaw(t *testing.T) {
+	now := ID{7, 8}
+	for name, c := range map[string]struct {
+		record Record
+		want   ID
+	}{
+		"plain":                         {Record{ID: ourID}, now},
+		"changed":                       {Record{ID: ID{1, 2}}, ourID},
+		"sought by another's old value": {Record{ID: ourID, Sought: true}, ourID},
+	} {
+		h := newHeap(t, page)
+		got := (*ID)(unsafe.Pointer(&h.bytes[h.used]))
+		c.record.At = h.put(ourID)
+		err := Translate(os.Getpid(), []Record{c.record, {At: h.put(now), ID: now, FD: 1}}, func(fd int) (ID, error) { return []ID{now, ourID}[fd], nil })
+		if *got != c.want || (err == nil) != (c.want == now) {
+			t.Errorf("%s: the record has %v: %v", name, *got, err)
+		}
+	}
+}
+
+// BenchmarkSearch goes through a GiB of pointers and small numbers, for a descriptor that has no connection.
+func BenchmarkSearch(b *testing.B) {
+	h := newHeap(b, 1<<30)
+	for i := h.used; i < len(h.bytes); i += word {
+		binary.NativeEndian.PutUint64(h.bytes[i:], []uint64{h.file.Inode, h.file.Inode, uint64(i % 1000)}[uint32(i)*2654435761>>16%3])
+	}
+	for b.Loop() {
+		if err := new(Survey).Update(os.Getpid(), map[int]File{8: {}}, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
