@@ -1,0 +1,77 @@
+# A copy's device and inode numbers
+
+## The problem
+
+A moved file has another `st_dev` and `st_ino`. SQLite [then lost commits](bugs/sqlite-does-not-know-its-copy.md), so a task with an open database was refused a live move, and held up its drain.
+`tail -F` and `find` [are misled too](bugs/files-get-new-inode-numbers.md).
+
+## Keeping the numbers
+
+That would cure all three. It had to be the default, add no way to lose data, and keep a task's locks in force against processes outside it. Each row was tried by hand, without Perch, on Linux 7.3 and a busy ext4 disk.
+Commits are SQLite's, with its default journal. In a plain directory one took 1.6 to 2.3 ms in three runs, and a `stat` 2.4 µs.
+
+| Option | Inode | Device | What else happened |
+|---|---|---|---|
+| A file system for each volume, on a loop device, copied by blocks | Kept | Only if the target has that number free. With the source's still attached, `losetup` gave `EBUSY`, and the copy had 1793 for 1792. | A commit took 2.6 to 2.9 ms. With a sparse image on a full disk, writing and closing 40 MiB succeeded, the sync gave `EIO`, and the file was gone. An image that is not sparse needs a size. |
+| ext4's `inode_goal` | 500 for a goal of 500, then 501 for the same. 15 for 13, which was taken, and 16 for one beyond the table. | The target's | It is one setting for a whole file system. |
+| An overlay | Kept for a file of the same lower directory. A new one had 10029546 for 10029544. | 54 for 52 | A lock through the overlay did not stop one on the upper directory's file. |
+| FUSE, with go-fuse's loopback server | The server's choice | The lowest free anonymous number, which the next tmpfs then got | A lock through it did not stop one on the real file. A commit took 4.0 to 4.5 ms, and a `stat` 102 to 176 µs. Once the server had ended, an open file still took writes, but `stat` gave `ENOTCONN`. |
+
+None passes. Only the first can keep the device, which SQLite needs too, and it cannot cover a container's layer, `/tmp` or a directory that the operator has.
+Changing the answers of `stat` is ruled out: the test machine's kernel refuses the BPF programs that would.
+
+## Changing SQLite's note of them
+
+**Chosen.** SQLite keeps the pair in one record for each database. The source finds that, and the target writes the copy's numbers there before the task runs. Nothing in the source is changed.
+
+A connection is taken for one only if it names a descriptor, points to a second structure that names the same one, points to a VFS whose name (or that of one behind it) begins with `unix`, and points to a record that has
+exactly that descriptor's numbers. Those fields are in the same places in the sources of 3.7.17, 3.23, 3.31 and 3.56. A file that is plainly a database and has no such connection stops the move.
+Any other descriptor without one is not SQLite's, which ends the guess about empty files, and finds an encrypted database too.
+
+| Hazard | Answer |
+|---|---|
+| A connection is half open, and has read the numbers | Its methods are set last. Until then the task is let go for a moment, and stopped again. |
+| A thread has called `stat`, and not yet compared | The same, if it is at that call's end, or is outside any call with such an answer near the top of its stack, or a signal has interrupted it so. An answer that is stale costs only another try. |
+| SQLite translated to Go keeps that answer off the stack, and a goroutine need not be on a thread | The same, while a connection has its write lock and no journal, which is when it compares. |
+| A closed connection's descriptor is kept for reuse | The record lists it. It is found again by the numbers, so in such a process any file's answer counts. |
+| A target of an earlier release would ignore the records | They come with a stream that it has no place for, so it refuses. |
+
+After 50 tries and half a second, or after 5 s, the move aborts.
+
+These are moves of programs that write as fast as they can to a tmpfs, on four cores, with lasting connections and with one for each row. Every move was live, and no row was lost.
+
+| Program | Moves | Rows | Errors | Most stops in one move | Median time to stop |
+|---|---|---|---|---|---|
+| C, 4 threads, journal, **with no second tries** | 60 | 249,800 | 2, "attempt to write a readonly database" | | 3.6 ms |
+| The same, as built | 60 | 249,689 | 0 | 2 | 4.2 ms |
+| C, linked statically, 8 threads, WAL | 25 | 579,686 | 0 | 2 | 5.9 ms |
+| C, 32 threads, journal | 25 | 116,261 | 0 | 3 | 27 ms |
+| C, 16 processes, journal | 25 | 130,630 | 0 | 2 | 57 ms |
+| Go with modernc.org/sqlite, journal | 25 | 107,858 | 0 | 3 | 4.5 ms |
+| The same, WAL | 25 | 683,962 | 0 | 1 | 4.4 ms |
+| Go with mattn/go-sqlite3, journal | 25 | 104,661 | 0 | 2 | 3.0 ms |
+| Node with better-sqlite3, journal | 25 | 121,931 | 0 | 1 | 2.8 ms |
+
+On a disk, 25 moves without second tries showed no error, so a lighter test would have called them needless.
+
+## The search
+
+Memory is searched before the freeze, which then only checks those places. For a newer connection it searches outwards from them, until each descriptor is explained.
+To show that a descriptor is not SQLite's takes all of the process's private memory, in the freeze. That is the cost of an empty temporary file in a process that has SQLite's code.
+
+`BenchmarkSearch` does that for a GiB of pointers and small numbers, on four busy cores. Testing each word for pointers first took 1.26 s. Testing the descriptor's number first, by a table, and then the padding, takes 0.23 to 0.27 s.
+
+| Not built | Why |
+|---|---|
+| Change every copy of the pair in memory | It would change others' data too, such as a hash table's keys. |
+| Find the list of records by its symbol | It is static, and most builds are stripped. |
+| Step a thread out of the comparison with ptrace | A supervisor that was killed then would leave the only copy to die of `SIGTRAP`. |
+
+## What is not proved
+
+These were reasoned out, and none has been seen.
+
+- In SQLite translated to Go, a goroutine may be set aside just after a `stat` at two more places. As it closes a database, it would leave the log for the next connection to recover.
+  As it opens one that the process does not have open, it would take a spare descriptor of another, if that other's copy has both of the numbers that the first had on the source.
+- A version before 3.31 does not use `O_NOFOLLOW`, so its database is not searched for while it is unlocked, and empty or encrypted.
+- If a later version moves those fields, its databases are refused, but for those in that same state.
