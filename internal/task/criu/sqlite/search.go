@@ -102,7 +102,8 @@ func (m *memory) sift(p piece, pagemap *os.File, wanted *descriptors, buffer []u
 	} else if err != nil {
 		return nil, err
 	}
-	for first, end := 0, 0; first < len(pages); first = end + 1 {
+	var end int
+	for first := 0; first < len(pages); first = end + 1 {
 		for end = first; end < len(pages) && pages[end]&presentOrSwapped != 0; {
 			end++
 		}
