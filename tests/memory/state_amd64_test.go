@@ -39,7 +39,8 @@ func (r *rig) expectKept() {
 func TestStateIsCarried(t *testing.T) {
 	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent
 		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
-		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission`) {
+		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
+		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {

@@ -135,16 +135,16 @@ func (b *brake) apply(tree *Tree) error {
 }
 
 // stopBetweenEvents tries again if the stop has left a watch with unread events, as when a child writes on after its parent
-// has stopped. It returns the zombies from before the last try.
+// has stopped. It returns the last stop's zombies.
 func (b *brake) stopBetweenEvents(tree Tree) ([]zombie, error) {
 	const tries, patience = 20, 500 * time.Millisecond
 	for left, began := tries-1, time.Now(); ; left-- {
-		told, err := listZombies(tree.Root)
-		if err := cmp.Or(err, b.stop(tree.Root)); err != nil || left <= 0 || time.Since(began) > patience || !haveEvents(tree.watches) {
+		told, err := b.stop(tree.Root)
+		if err != nil || left <= 0 || time.Since(began) > patience || !haveEvents(tree.watches) {
 			return told, err
 		} else if err := b.hideStops(tree, told); err != nil {
 			return nil, err
-		} else if err := b.release(tree.Root); err != nil {
+		} else if err := cmp.Or(repeatEndlessWaits(tree), b.release(tree.Root)); err != nil {
 			return nil, err
 		} else if !awaitRead(tree.watches) {
 			left = 0
@@ -173,28 +173,39 @@ const brakeWorkers = 8
 
 // stop goes from parents to their children, since one may wait for its child's exec, and none may find its child stopped.
 // It ends with a pass that finds none running, because a process that ends gives its children to another.
-func (b *brake) stop(root int) error {
+// It returns the zombies of which their parents were told before any child's stop.
+func (b *brake) stop(root int) (told []zombie, _ error) {
 	for seen := map[int]bool{}; ; {
 		all, err := tree(root)
 		if all = slices.DeleteFunc(all, func(pid int) bool { return seen[pid] }); err != nil || len(all) == 0 {
-			return err
+			return told, err
 		}
 		for _, pid := range slices.Backward(all) {
 			seen[pid] = true
-			switch s, err := awaitHead(pid); {
-			case err != nil:
-				return err
-			case s.ended, s.stopped:
-			case s.tracer != 0 && unix.Tgkill(os.Getpid(), s.tracer, 0) != nil && unix.Kill(s.tracer, 0) == nil: // the throttle's may still be ending
-				return withRemedy(fmt.Errorf("process %q is being traced", s.name), "detach its debugger")
-			default:
-				if err := b.note(brakeNote{PID: pid, Running: true}); err != nil {
-					return err
-				} else if err := stopProcess(pid); err != nil {
-					return fmt.Errorf("stop process %q: %w", s.name, err)
-				}
+			if err := b.stopOne(pid); err != nil {
+				return nil, err
+			}
+			more, err := zombiesAmong(childrenOf(pid))
+			if told = append(told, more...); err != nil {
+				return nil, err
 			}
 		}
+	}
+}
+
+func (b *brake) stopOne(pid int) error {
+	switch s, err := awaitHead(pid); {
+	case err != nil || s.ended || s.stopped:
+		return err
+	case s.tracer != 0 && unix.Tgkill(os.Getpid(), s.tracer, 0) != nil && unix.Kill(s.tracer, 0) == nil: // the throttle's may still be ending
+		return withRemedy(fmt.Errorf("process %q is being traced", s.name), "detach its debugger")
+	default:
+		if err := b.note(brakeNote{PID: pid, Running: true}); err != nil {
+			return err
+		} else if err := stopProcess(pid); err != nil {
+			return fmt.Errorf("stop process %q: %w", s.name, err)
+		}
+		return nil
 	}
 }
 
@@ -353,6 +364,11 @@ func (b *brake) mend(ctx context.Context, root int) []sleep {
 			t, found := threads[pid]
 			if err := n.mend(root, found && !t.Stopped); err != nil && !isEnding(pid) {
 				failures = append(failures, fmt.Errorf("process %q: %w", s.name, err))
+			}
+			for _, c := range n.Saved.Threads {
+				if c.WaitsEndlessly() {
+					restarts[c.Thread] = ""
+				}
 			}
 			restarts[pid], n.Saved = n.Restart, nil
 		}

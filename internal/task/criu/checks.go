@@ -64,6 +64,7 @@ var checks = []check{
 	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
 	{at: running | dumping, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
 	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name"},
+	{at: running | dumping, trees: checkNoSharedFile, remedy: "close it in all but one"},
 	{at: dumping, trees: checkSharedPipesEmpty},
 	{at: running, trees: func(trees []Tree) error { // and again in the pause
 		_, err := systemVGuests(trees)

@@ -263,13 +263,20 @@ func (d datagram) deliver(fd int) (err error) {
 	if err := cmp.Or(err, d.send()); err != nil {
 		return err
 	}
+	return awaitDelivery(d.From, func() (bool, error) {
+		held, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
+		return held != before, err
+	})
+}
+
+func awaitDelivery(from netip.AddrPort, arrived func() (bool, error)) error {
 	for waited := time.Duration(0); waited < deliveryPatience; waited += time.Millisecond {
-		if held, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC); err != nil || held != before {
+		if has, err := arrived(); err != nil || has {
 			return err
 		}
 		time.Sleep(time.Millisecond)
 	}
-	return fmt.Errorf("one from %v no longer reaches the socket", d.From)
+	return fmt.Errorf("one from %v no longer reaches the socket", from)
 }
 
 func (d datagram) send() error {

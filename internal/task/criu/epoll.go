@@ -43,13 +43,18 @@ func hasTwin(tree Tree, d descriptor) bool {
 	return slices.ContainsFunc(tree.still, func(p process) bool { return slices.ContainsFunc(p.descriptors, d.isTwin) })
 }
 
-// isTwin reports whether another descriptor has the same open file. CRIU needs kcmp too.
+// isTwin reports whether another descriptor has the same open file.
 func (d descriptor) isTwin(other descriptor) bool {
-	if other.name != d.name || other == d {
-		return false
-	}
+	return other.name == d.name && other != d && d.compare(other) == 0
+}
+
+// compare orders open files. One that has been closed is equal to none. CRIU needs kcmp too.
+func (d descriptor) compare(other descriptor) int {
 	order, _, _ := unix.Syscall6(unix.SYS_KCMP, uintptr(d.pid), uintptr(other.pid), compareFiles, uintptr(d.number), uintptr(other.number), 0)
-	return order == 0
+	if order == 1 {
+		return -1
+	}
+	return int(min(order, 1))
 }
 
 // A watch is a member of a set.

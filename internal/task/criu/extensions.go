@@ -29,7 +29,7 @@ func readKeys(s subject) (k protectionKeys, err error) {
 	if k.Allocated = s.hidden().ProtectionKeys &^ 1; k.Allocated == 0 {
 		return k, nil
 	}
-	all, err := precopy.Mappings(s.pid)
+	all, err := s.mappings()
 	for _, m := range all {
 		if last := len(k.Areas) - 1; last >= 0 && k.Areas[last].End == m.Start && k.Areas[last].Protection == m.Protection && k.Areas[last].Key == m.Key {
 			k.Areas[last].End = m.End // since the copies' areas may be cut in different places

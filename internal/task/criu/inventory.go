@@ -38,6 +38,12 @@ func (s subject) hidden() hidden.Thread { return s.view.of(s.pid) }
 
 func (s subject) file() hidden.File { return s.hidden().File(s.number) }
 
+func (s subject) mappings() ([]precopy.Mapping, error) {
+	memory, err := s.hidden().AddressSpace()
+	all, unlisted := precopy.Mappings(s.pid, memory)
+	return all, cmp.Or(err, unlisted)
+}
+
 func (s subject) writeProc(name, text string) error {
 	return os.WriteFile(procPath(s.pid, name), []byte(text), 0)
 }
@@ -136,7 +142,8 @@ func (f fact) String() string { return fmt.Sprintf("the %s of process %d", f.Tra
 
 // loadProbes builds what impose reads with, which would take tens of milliseconds of the freeze. That meets any failure too.
 func loadProbes() {
-	if own := (&hiddenView{tree: Tree{Root: os.Getpid()}}).of(os.Getpid()); own.ProtectionKeys != 0 { // so the processor has them
-		_, _ = precopy.Mappings(os.Getpid())
+	own := subject{descriptor{pid: os.Getpid()}, &hiddenView{tree: Tree{Root: os.Getpid()}}, nil}
+	if own.hidden().ProtectionKeys != 0 { // so the processor has them
+		_, _ = own.mappings()
 	}
 }

@@ -34,8 +34,9 @@ func eachFamily(root int, visit func(pid int, s status, children []child) (child
 // A zombie has ended, and its parent has yet to collect it.
 type zombie struct{ parent, ownID int }
 
-func listZombies(root int) (all []zombie, _ error) {
-	pids, err := tree(root)
+func listZombies(root int) ([]zombie, error) { return zombiesAmong(tree(root)) }
+
+func zombiesAmong(pids []int, err error) (all []zombie, _ error) {
 	for _, pid := range pids {
 		s, unread := readStatus(pid)
 		if err = cmp.Or(err, unread); s.ended {

@@ -110,10 +110,7 @@ type mappedLock struct {
 var errMappedLock = errors.New("the task has locked, mapped and closed a file, which can be carried only for flock and one shared mapping")
 
 func readMappedLocks(s subject) (all []mappedLock, _ error) {
-	mappings, err := precopy.Mappings(s.pid)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil, nil
-	}
+	mappings, err := s.mappings()
 	for _, m := range mappings {
 		if m.Lockable == 0 {
 			continue
@@ -156,7 +153,7 @@ func checkMappedLocks(tree Tree) error {
 
 // takeMappedLocks maps each file again, through an open file that has the lock.
 func takeMappedLocks(s subject, all []mappedLock) error {
-	mappings, err := precopy.Mappings(s.pid)
+	mappings, err := s.mappings()
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"os"
@@ -60,31 +61,56 @@ func joinGroups(s subject, all []membership) error {
 	})
 }
 
-func readMulticastInterface(s subject) (name string, err error) {
-	if !s.isSocket() {
-		return "", nil
-	}
-	err = s.borrow(func(fd int) error {
-		if kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); err != nil || kind == unix.SOCK_STREAM { // whose value is the kernel's own
+// chosenInterface is the trait of an option that has the index of one.
+func chosenInterface(what string, get func(s subject, fd int) (int, error), set func(fd int, index uint32) error) trait {
+	return newTrait(what, func(s subject) (name string, err error) {
+		if !s.isSocket() {
+			return "", nil
+		}
+		err = s.borrow(func(fd int) error {
+			if kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); err != nil || kind == unix.SOCK_STREAM { // whose value is the kernel's own
+				return err
+			}
+			index, err := get(s, fd)
+			if index != 0 {
+				name, err = interfaceName(fd, index)
+			}
 			return err
-		}
-		index, set, err := changed(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_IF, 0)
-		if set {
-			name, err = interfaceName(fd, index)
-		}
-		return err
+		})
+		return name, err
+	}, func(s subject, name string) error {
+		return s.borrow(func(fd int) error {
+			index, err := interfaceIndex(fd, name)
+			if err != nil {
+				return err
+			}
+			return set(fd, index)
+		})
 	})
-	return name, err
 }
 
-func setMulticastInterface(s subject, name string) error {
-	return s.borrow(func(fd int) error {
-		index, err := interfaceIndex(fd, name)
-		if err != nil {
-			return err
-		}
-		return unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_IF, int(index))
-	})
+// interfaceOption is chosenInterface for an option that is just the index. order turns it to the option's byte order, and back.
+func interfaceOption(what string, level, name int, order func(uint32) uint32) trait {
+	return chosenInterface(what, func(_ subject, fd int) (int, error) {
+		index, _, err := changed(fd, level, name, 0)
+		return int(order(uint32(index))), err
+	}, func(fd int, index uint32) error { return unix.SetsockoptInt(fd, level, name, int(order(index))) })
+}
+
+func hostOrder(n uint32) uint32 { return n }
+
+func networkOrder(n uint32) uint32 {
+	return binary.NativeEndian.Uint32(binary.BigEndian.AppendUint32(nil, n))
+}
+
+func readMulticastIndex(s subject, _ int) (int, error) { return s.file().MulticastInterface() }
+
+func setMulticastIndex(fd int, index uint32) error {
+	address, err := unix.GetsockoptInet4Addr(fd, unix.IPPROTO_IP, unix.IP_MULTICAST_IF)
+	if err != nil {
+		return err
+	}
+	return unix.SetsockoptIPMreqn(fd, unix.IPPROTO_IP, unix.IP_MULTICAST_IF, &unix.IPMreqn{Address: address, Ifindex: int32(index)})
 }
 
 // interfaceName and interfaceIndex go by a socket's namespace, and not by the caller's.

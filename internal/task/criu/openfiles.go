@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -47,7 +46,7 @@ func readOpenFiles(tree Tree) (all []openFile, err error) {
 	err = eachDescriptor(tree, func(d descriptor) (err error) {
 		f := openFile{Process: d.process.ownID, FD: d.number}
 		if isWatch(d.name) && !tree.Container {
-			err = d.borrow(f.readWatched)
+			err = f.readWatched(d)
 		} else if strings.HasPrefix(d.name, "/") && isDirectory(d.link()) {
 			moving := func(place int64) error {
 				return tree.brake.note(brakeNote{PID: d.pid, Places: []usedPlace{{d.number, place}}})
@@ -101,49 +100,21 @@ func (f *openFile) readUnlisted(fd int, moving func(place int64) error) (err err
 	return err
 }
 
-func (f *openFile) readWatched(fd int) error {
-	info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+func (f *openFile) readWatched(d descriptor) error {
+	marks, err := d.readMarks()
 	mounts, unread := mountinfo.GetMounts(nil)
-	for _, watch := range strings.Split(string(info), " sdev:")[1:] {
-		var device int
-		var kind int32
-		var text string
-		_, rest, _ := strings.Cut(watch, "fhandle-type:")
-		_, _ = fmt.Sscanf(watch, "%x", &device)
-		_, _ = fmt.Sscanf(rest, "%x f_handle:%s", &kind, &text) // without a handle, no path is found
-		handle, _ := hex.DecodeString(text)
+	for _, m := range marks {
 		var paths [][]byte
-		for _, m := range mounts {
-			if m.Major<<20|m.Minor != device {
-				continue
-			} else if path := pathOf(m.Mountpoint, unix.NewFileHandle(kind, handle)); path != "" {
+		m.eachLink("", mounts, func(link string) {
+			if path, _ := os.Readlink(link); sameFile(path, link) { // or that mount does not show it
 				paths = append(paths, []byte(path))
 			}
-		}
+		})
 		if len(paths) > 1 {
 			f.Watched = append(f.Watched, paths)
 		}
 	}
 	return errors.Join(err, unread)
-}
-
-// pathOf returns nothing unless a mount shows the file.
-func pathOf(point string, handle unix.FileHandle) string {
-	mount, err := unix.Open(point, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return ""
-	}
-	defer func() { _ = unix.Close(mount) }()
-	fd, err := unix.OpenByHandleAt(mount, handle, unix.O_PATH|unix.O_CLOEXEC)
-	if err != nil {
-		return ""
-	}
-	defer func() { _ = unix.Close(fd) }()
-	link := fmt.Sprint("/proc/self/fd/", fd)
-	if path, _ := os.Readlink(link); sameFile(path, link) {
-		return path
-	}
-	return ""
 }
 
 // check looks at the restored descriptor.

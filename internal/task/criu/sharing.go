@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -80,17 +81,59 @@ func checkNoSharedGhost(trees []Tree) error {
 	return nil
 }
 
-// checkSharedPipesEmpty fails if two trees can read a named pipe that has data, since each would write that back.
+// checkNoSharedFile fails if two trees have one open file, as after one has passed it to the other, or the ends of one pipe.
+func checkNoSharedFile(trees []Tree) (err error) {
+	type holding struct {
+		descriptor
+		tree string
+	}
+	held := map[string][]holding{} // by name. Pipes have all their descriptors, and others one for each open file, in kcmp's order.
+	for _, tree := range trees {
+		tree.still = nil // whose lists lack the connections that CRIU is not shown
+		err = cmp.Or(err, eachDescriptor(tree, func(d descriptor) error {
+			others, shared := held[d.name], false
+			if d.isPipe() { // of which all containers may have one end, as their input or output
+				held[d.name] = append(others, holding{d, tree.Name})
+				shared = slices.ContainsFunc(others, func(h holding) bool { return h.tree != tree.Name && h.access()|d.access() == readsAndWrites })
+			} else if at, found := slices.BinarySearchFunc(others, d, holding.compare); found {
+				shared = others[at].tree != tree.Name && !d.isStateless()
+			} else {
+				held[d.name] = slices.Insert(others, at, holding{d, tree.Name})
+			}
+			if shared {
+				return fmt.Errorf("two containers share %s, and each would get its own", d.name)
+			}
+			return nil
+		}))
+	}
+	return err
+}
+
+const readsAndWrites = unix.S_IRUSR | unix.S_IWUSR
+
+// access returns the owner's bits for what it was opened for, or none if it has been closed.
+func (d descriptor) access() uint32 {
+	var link unix.Stat_t
+	_ = unix.Lstat(d.link(), &link)
+	return link.Mode & readsAndWrites
+}
+
+// isStateless reports whether it is a device like /dev/null, of which one open file is as good as another.
+func (d descriptor) isStateless() bool {
+	var file unix.Stat_t
+	return strings.HasPrefix(d.name, "/dev/") && unix.Stat(d.link(), &file) == nil && file.Mode&unix.S_IFMT == unix.S_IFCHR && unix.Major(file.Rdev) == 1
+}
+
+// checkSharedPipesEmpty fails if two trees can read a pipe that has data, since each would write that back.
 func checkSharedPipesEmpty(trees []Tree) (err error) {
 	readers := map[inodeKey]string{}
 	for _, tree := range trees {
 		err = cmp.Or(err, eachDescriptor(tree, func(d descriptor) error {
-			if !strings.HasPrefix(d.name, namedPipe) {
+			if !d.isPipe() && !strings.HasPrefix(d.name, namedPipe) {
 				return nil
 			}
-			link, unseen := os.Lstat(d.link()) // whose mode is the descriptor's
 			file, err := d.inodeKey()
-			if err := cmp.Or(unseen, err); err != nil || link.Mode()&unix.S_IRUSR == 0 {
+			if err != nil || d.access()&unix.S_IRUSR == 0 {
 				return err
 			} else if reader, read := readers[file]; !read || reader == tree.Name {
 				readers[file] = tree.Name
@@ -99,7 +142,7 @@ func checkSharedPipesEmpty(trees []Tree) (err error) {
 			return d.borrow(func(fd int) error {
 				unread, err := unix.IoctlGetUint32(fd, unix.TIOCINQ)
 				if unread > 0 {
-					return errors.New("two containers read a named pipe that has unread data")
+					return errors.New("two containers read a pipe that has unread data")
 				}
 				return err
 			})

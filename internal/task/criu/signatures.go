@@ -56,13 +56,18 @@ func (s *descriptors) checkUnsigned(fd int) error {
 		return nil
 	}
 	s.listed = true
+	return besideSocket(fd, checkNoMD5)
+}
+
+// besideSocket runs f in a socket's network namespace.
+func besideSocket(fd int, f func() error) error {
 	at, err := unix.IoctlRetInt(fd, unix.SIOCGSKNS)
 	if err != nil {
 		return os.NewSyscallError("ioctl", err)
 	}
 	namespace := os.NewFile(uintptr(at), "namespace")
 	defer func() { _ = namespace.Close() }()
-	return netns.Inside(namespace, checkNoMD5)
+	return netns.Inside(namespace, f)
 }
 
 func checkNoMD5() error {

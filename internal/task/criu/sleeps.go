@@ -1,7 +1,13 @@
 package criu
 
+import (
+	"cmp"
+	"slices"
+)
+
 // A sleep is a wait that a dump has interrupted. After SIGSTOP the kernel would carry it on, from a note that CRIU can
 // neither read nor keep. So on x86 CRIU makes the call fail, in the images and in the thread itself.
+// A wait without a timeout that the stop itself has ended, as it does epoll_wait, counts as one too.
 type sleep struct {
 	Thread int
 	Call   uint64
@@ -11,4 +17,16 @@ type sleep struct {
 	End instant
 
 	tid int // Thread, in the supervisor's PID namespace
+}
+
+// repeatEndlessWaits is for a tree that is to go on from its stop without a dump.
+func repeatEndlessWaits(tree Tree) error {
+	restarts := map[int]string{}
+	ids, err := tree.ids(true)
+	for _, tid := range ids {
+		restarts[tid] = ""
+	}
+	all, unread := readSleeps(tree, restarts)
+	resumeSleeps(slices.DeleteFunc(all, func(s sleep) bool { return s.End != 0 }))
+	return cmp.Or(err, unread)
 }

@@ -94,7 +94,7 @@ func (s *sleep) findEnd(t hidden.Thread, args [6]uint64, offsets clocks) bool {
 		absolute := s.Call == unix.SYS_CLOCK_NANOSLEEP && args[1]&unix.TIMER_ABSTIME != 0
 		return s.End != 0 && !absolute
 	}
-	return false
+	return trace.NewCall(s.Call, args[:]...).IsEndless()
 }
 
 // resumeSleeps puts the sleepers of a stopped task back to sleep. One that cannot be carried on ends as CRIU left it, with EINTR.

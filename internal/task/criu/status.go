@@ -74,27 +74,33 @@ func readStatus(pid int) (s status, err error) {
 	return s, fmt.Errorf("cannot read the status of process %d", pid)
 }
 
-// tree lists a process and all below it, with children before their parents.
-func tree(pid int) (all []int, err error) {
+func childrenOf(pid int) ([]int, error) {
 	threads, err := threadsOf(pid)
 	if err != nil {
 		return nil, err
 	}
-	children, err := spread(threads, func(share []int) (children []string, err error) {
+	return spread(threads, func(share []int) (children []int, err error) {
 		for _, tid := range share {
 			text, err := readProc(fmt.Sprintf("/proc/%d/task/%d/children", pid, tid))
 			if err != nil && !gone(err) {
 				return nil, err
 			}
-			children = append(children, strings.Fields(string(text))...)
+			for field := range strings.FieldsSeq(string(text)) {
+				child, err := strconv.Atoi(field)
+				if err != nil {
+					return nil, err
+				}
+				children = append(children, child)
+			}
 		}
 		return children, nil
 	})
-	for _, field := range children {
-		child, err := strconv.Atoi(field)
-		if err != nil {
-			return nil, err
-		}
+}
+
+// tree lists a process and all below it, with children before their parents.
+func tree(pid int) (all []int, err error) {
+	children, err := childrenOf(pid)
+	for _, child := range children {
 		below, err := tree(child)
 		if err != nil {
 			return nil, err

@@ -40,8 +40,13 @@ var descriptorTraits = []trait{
 	newTrait("deleted file's attributes", readDeletedAttributes, setDeletedAttributes),
 	newTrait("Unix socket's attributes", readSocketAttributes, setSocketAttributes),
 	newTrait("next inotify watch", readNextWatch, setNextWatch),
+	newTrait("flags of inotify watches", readWatchFlags, setWatchFlags),
 	newTrait("multicast groups", readGroups, joinGroups),
-	newTrait("multicast interface", readMulticastInterface, setMulticastInterface),
+	interfaceOption("multicast interface", unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_IF, hostOrder),
+	interfaceOption("unicast interface", unix.IPPROTO_IPV6, unix.IPV6_UNICAST_IF, networkOrder),
+	chosenInterface("IPv4 multicast interface", readMulticastIndex, setMulticastIndex),
+	interfaceOption("IPv4 unicast interface", unix.IPPROTO_IP, unix.IP_UNICAST_IF, networkOrder),
+	newTrait("unreported ICMP error", readICMPError, drawICMPError),
 }
 
 const ofThread = 1 // IOPRIO_WHO_PROCESS

@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/netlink.h>
+#include <poll.h>
 #include <pthread.h>
 #include <pty.h>
 #include <signal.h>
@@ -340,6 +341,81 @@ static int socket_attribute(void) {
 	return getxattr(at.sun_path, "trusted.sum", 0, 0) == 3;
 }
 
+static int chosen_interfaces(void) {
+	struct ip_mreqn group = {{htonl(0xef010101)}, .imr_ifindex = 1};
+	struct sockaddr_in at = {AF_INET, htons(99), group.imr_multiaddr};
+	int four = socket(AF_INET, SOCK_DGRAM, 0), six = socket(AF_INET6, SOCK_DGRAM, 0), loopback = htonl(1);
+	if (bind(four, (void *)&at, sizeof at) || SET(four, IPPROTO_IP, IP_ADD_MEMBERSHIP, group) || SET(four, IPPROTO_IP, IP_MULTICAST_IF, group) ||
+	    SET(four, IPPROTO_IP, IP_UNICAST_IF, loopback) || SET(six, IPPROTO_IPV6, IPV6_UNICAST_IF, loopback))
+		abort();
+	await_move();
+	return option(four, IPPROTO_IP, IP_UNICAST_IF) == loopback && option(six, IPPROTO_IPV6, IPV6_UNICAST_IF) == loopback &&
+		sendto(four, "x", 1, 0, (void *)&at, sizeof at) == 1 && recv(four, &at, 1, 0) == 1;
+}
+
+static int refused(void *to, int size) {
+	int fd = socket(*(sa_family_t *)to, SOCK_DGRAM, 0);
+	if (connect(fd, to, size) || send(fd, "x", 1, 0) < 0 || poll(&(struct pollfd){fd}, 1, -1) < 0) abort();
+	return fd;
+}
+
+static int icmp_errors(void) {
+	struct sockaddr_in four = {AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
+	struct sockaddr_in6 six = {AF_INET6, htons(9), 0, IN6ADDR_LOOPBACK_INIT}, mapped = six;
+	inet_pton(AF_INET6, "::ffff:127.0.0.1", &mapped.sin6_addr);
+	int all[] = {refused(&four, sizeof four), refused(&six, sizeof six), refused(&mapped, sizeof mapped)}, kept = 1;
+	await_move();
+	for (int i = 0; i < 3; i++) kept &= option(all[i], SOL_SOCKET, SO_ERROR) == ECONNREFUSED && !option(all[i], SOL_SOCKET, SO_ERROR);
+	return kept;
+}
+
+static int watch_flags(void) {
+	char info[1024] = "";
+	int watches = inotify_init();
+	if (mkdir("/run/d", 0700) || inotify_add_watch(watches, "/run/d", IN_CREATE | IN_ONESHOT) < 0) abort();
+	inotify_add_watch(watches, "/usr", IN_DELETE | IN_EXCL_UNLINK), inotify_add_watch(watches, "/usr/bin", IN_MOVE_SELF);
+	await_move();
+	return read(open("/proc/self/fdinfo/3", O_RDONLY), info, sizeof info - 1) && strstr(info, " mask:80000100 ") && strstr(info, " mask:4000200 ") && strstr(info, " mask:800 ");
+}
+
+static void *await_event(void *set) { return epoll_wait((long)set, &(struct epoll_event){0}, 1, -1) == 1 ? "" : 0; }
+
+static int endless_waits(void) {
+	pthread_t thread;
+	void *result;
+	sigset_t go = only(SIGUSR1);
+	long set = epoll_create1(0), event = watch(set, eventfd(0, 0), EPOLLIN);
+	memset(mmap(0, HALF, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 7, HALF); // so it is also stopped as its rounds begin
+	pthread_create(&thread, 0, await_event, (void *)set);
+	name("ready");
+	if (sigwaitinfo(&go, 0) < 0) return await_move(), 0;
+	return !eventfd_write(event, 1) && !pthread_join(thread, &result) && result;
+}
+
+// Its child is told of a death while the move waits for the first process to stop, which a vfork holds up.
+static int parent_told_late(void) {
+	eventfd_t value;
+	sigset_t set = only(SIGCHLD);
+	int status = open("/proc/self/status", O_RDONLY), die = eventfd(0, 0), told = eventfd(0, 0), parent = fork();
+	if (!parent) {
+		close(status);
+		if (!fork()) rest();
+		if (!fork()) _exit(eventfd_read(die, &value));
+		eventfd_write(told, 1), sigwaitinfo(&set, 0), eventfd_write(told, 1);
+		for (set = only(SIGUSR1); sigwaitinfo(&set, 0) < 0;) {}
+		eventfd_write(told, 1 + pending(SIGCHLD)), rest();
+	}
+	eventfd_read(told, &value);
+	name("ready");
+	if (!vfork()) {
+		static char text[4096];
+		while (pread(status, text, sizeof text - 1, 0) > 0 && strstr(text, "ShdPnd:\t0000000000000000")) usleep(1000);
+		eventfd_write(die, 1), _exit(eventfd_read(told, &value));
+	}
+	await_move();
+	return !kill(parent, SIGUSR1) && !eventfd_read(told, &value) && value == 1;
+}
+
 // The rest cannot be carried.
 
 static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
@@ -440,6 +516,11 @@ int main(int count, char **words) {
 	HABIT(tile_permission);
 	HABIT(ghosts);
 	HABIT(socket_attribute);
+	HABIT(chosen_interfaces);
+	HABIT(icmp_errors);
+	HABIT(watch_flags);
+	HABIT(endless_waits);
+	HABIT(parent_told_late);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);

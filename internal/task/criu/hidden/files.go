@@ -151,12 +151,32 @@ var (
 	}
 )
 
-// Groups returns a socket's, with the latest of each family first.
-func (f File) Groups() (all []Group, _ error) {
+// inet returns the address of a socket's state, or zero if it is not one of IP.
+func (f *File) inet() uint64 {
 	socket := f.read(f.private(), socketState)
 	if family := f.read(socket, socketFamily); family != unix.AF_INET && family != unix.AF_INET6 {
-		return nil, f.err
+		return 0
 	}
+	return socket
+}
+
+var multicastIndex, socketError = memberOf("inet_sock", "mc_index"), memberOf("socket", "sk.sk_err")
+
+// MulticastInterface returns the index of the one by which a socket sends IPv4's. IP_MULTICAST_IF shows only an address.
+func (f File) MulticastInterface() (int, error) {
+	index := f.read(f.inet(), multicastIndex)
+	return int(index), f.err
+}
+
+// Unreported returns a socket's SO_ERROR, and leaves that there.
+func (f File) Unreported() (unix.Errno, error) {
+	errno := f.read(f.private(), socketError)
+	return unix.Errno(errno), f.err
+}
+
+// Groups returns a socket's, with the latest of each family first.
+func (f File) Groups() (all []Group, _ error) {
+	socket := f.inet()
 	for _, l := range []groupList{groups4, groups6} {
 		for _, at := range f.chain(f.read(socket, l.first), l.next, 0) {
 			raw := binary.NativeEndian.AppendUint64(nil, f.read(at, l.address))

@@ -58,6 +58,15 @@ type Thread struct {
 	address uint64
 }
 
+var addressSpace = memberOf("task_struct", "mm")
+
+// AddressSpace returns the kernel's address of its own.
+func (t Thread) AddressSpace() (uint64, error) {
+	w := walk{Probe: t.probe}
+	at := w.read(t.address, addressSpace)
+	return at, w.err
+}
+
 // A Probe looks at the threads of one network namespace.
 type Probe struct {
 	iterator *link.Iter

@@ -48,6 +48,11 @@ type (
 	}
 )
 
+var loadAreas = sync.OnceValues(func() (iterator[area], error) {
+	return newIterator[area](peek.NewBuilder(), "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm", "?vm_policy",
+		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff", "vm_file", "?vm_file.f_inode.i_flctx")
+})
+
 var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	if !trace.Supported {
 		return nil, errors.New("copying ahead needs x86-64")
@@ -55,8 +60,7 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	var k kernel
 	var errs [3]error
 	b := peek.NewBuilder()
-	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm", "?vm_policy",
-		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff", "vm_file", "?vm_file.f_inode.i_flctx")
+	k.areas, errs[0] = loadAreas()
 	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
 		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
 		b.Read(last, asm.R0, "pt_regs", "orig_ax")

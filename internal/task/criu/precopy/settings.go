@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -80,13 +81,27 @@ func (m Mapping) Advice() (all []uint64) {
 	return all
 }
 
-// Mappings lists a process's. Before Linux 6.1 it fails with [errors.ErrUnsupported].
-func Mappings(pid int) (all []Mapping, err error) {
-	k, err := loadKernel()
+// areasOf takes a process, and the identity of its address space.
+func areasOf(pid int, memory uint64) ([]area, error) {
+	lister, err := loadAreas()
 	if err != nil {
-		return nil, errors.Join(errors.ErrUnsupported, err)
+		return nil, err
 	}
-	areas, err := k.areas.of(pid)
+	areas, err := lister.of(pid)
+	if errors.Is(err, unix.E2BIG) { // before Linux 6.1 an iterator takes no filter
+		return areasAmongAll(lister, memory)
+	}
+	return areas, err
+}
+
+func areasAmongAll(lister iterator[area], memory uint64) ([]area, error) {
+	areas, err := lister.run([4]uint32{})
+	return slices.DeleteFunc(areas, func(a area) bool { return a.memory != memory }), err
+}
+
+// Mappings lists a process's. memory is the kernel's address of its address space.
+func Mappings(pid int, memory uint64) (all []Mapping, err error) {
+	areas, err := areasOf(pid, memory)
 	for _, a := range areas {
 		const keyShift, keyMask = 32, 15 // VM_PKEY_SHIFT
 		m := Mapping{Span: a.Span, flags: a.flags, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}

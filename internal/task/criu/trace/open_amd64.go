@@ -105,8 +105,10 @@ func isEnding(tid int) bool {
 func (t Thread) settle(deadline time.Time) error {
 	for {
 		stop, err := t.waitUntil(deadline)
-		if err != nil || stop.Signal() == 0 {
+		if err != nil {
 			return err
+		} else if stop.Signal() == 0 {
+			return t.repeatInterrupted(Call.IsEndless)
 		} else if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
 			return err
 		}

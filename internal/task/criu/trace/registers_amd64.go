@@ -43,17 +43,41 @@ func (t Thread) Release(regs *unix.PtraceRegs, stop Stop) error {
 	return errors.Join(unix.PtraceSetRegs(int(t), regs), t.Detach(stop))
 }
 
-// repeatInterrupted keeps a wait that had only just begun from failing because its thread was stopped.
-func (t Thread) repeatInterrupted() error {
+// IsEndless reports whether it is a wait without a timeout that Linux ends with EINTR after any stop. To repeat one changes nothing.
+func (c Call) IsEndless() bool {
+	switch c.Number {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		return int32(c.Args[3]) < 0
+	case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
+		return c.Args[3] == 0
+	case unix.SYS_RT_SIGTIMEDWAIT:
+		return c.Args[2] == 0
+	case unix.SYS_IO_GETEVENTS:
+		return c.Args[4] == 0
+	}
+	return c.Number == unix.SYS_SEMOP
+}
+
+// WaitsEndlessly reports whether its thread was stopped in such a call.
+func (c Context) WaitsEndlessly() bool { return callIn(&c.Regs).IsEndless() }
+
+// repeatInterrupted keeps some calls from failing because their thread was stopped.
+func (t Thread) repeatInterrupted(repeats func(Call) bool) error {
 	var regs unix.PtraceRegs
-	if err := unix.PtraceGetRegs(int(t), &regs); err != nil || -regs.Rax != uint64(unix.EINTR) {
+	if err := unix.PtraceGetRegs(int(t), &regs); err != nil || -regs.Rax != uint64(unix.EINTR) || !repeats(callIn(&regs)) {
 		return err
 	}
-	switch regs.Orig_rax {
+	regs.Rax = ^uint64(restartUnlessHandled - 1)
+	return unix.PtraceSetRegs(int(t), &regs)
+}
+
+// failsAtStop reports whether a stop may end it with EINTR. Any timeout begins anew if it is repeated.
+func (c Call) failsAtStop() bool {
+	switch c.Number {
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP,
 		unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG,
 		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
-		regs.Rax = ^uint64(restartUnlessHandled - 1)
+		return true
 	}
-	return unix.PtraceSetRegs(int(t), &regs)
+	return c.IsEndless()
 }

@@ -19,7 +19,12 @@ func resultIn(*unix.PtraceRegs) uint64               { panic(unsupported) }
 func withCall(unix.PtraceRegs, Call) unix.PtraceRegs { panic(unsupported) }
 func rewound(unix.PtraceRegs) unix.PtraceRegs        { panic(unsupported) }
 
-func (Thread) repeatInterrupted() error { return nil }
+func (Thread) repeatInterrupted(func(Call) bool) error { return nil }
+
+func (Call) failsAtStop() bool { return false }
+
+// WaitsEndlessly knows of no such call.
+func (Context) WaitsEndlessly() bool { return false }
 
 // OpenIn needs x86-64.
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }

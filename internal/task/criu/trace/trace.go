@@ -126,7 +126,7 @@ func Hold(tids []int, until time.Time) (failure error) {
 	for _, t := range seized {
 		stop, err := t.waitUntil(until)
 		if err == nil && stop == requestedStop {
-			held, err = append(held, t), t.repeatInterrupted()
+			held, err = append(held, t), t.repeatInterrupted(Call.failsAtStop) // which had only just begun
 		} else if err == nil {
 			err = t.Detach(stop)
 		}
