@@ -40,7 +40,8 @@ func TestStateIsCarried(t *testing.T) {
 	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent
 		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
 		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
-		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late`) {
+		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
+		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {
@@ -79,8 +80,7 @@ func TestWhatCannotBeCarriedIsRefusedUnharmed(t *testing.T) {
 		"exit_signal":        "SIGCHLD",
 		"headless_child":     "first thread",
 		"notify":             "F_NOTIFY",
-		"steered_port":       "sockets of its port",
-		"other_user":         "user 1234",
+		"disordered_port":    "sockets of its port",
 	} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)

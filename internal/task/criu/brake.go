@@ -52,7 +52,8 @@ type brakeNote struct {
 	// Services are disconnected for the dump.
 	Services []service `json:",omitempty"`
 	// EOFs are the masters of pseudo-terminals whose end-of-file character the dump takes.
-	EOFs []int `json:",omitempty"`
+	EOFs  []int         `json:",omitempty"`
+	Stops []waitingStop `json:",omitempty"`
 }
 
 // A usedSocket has the options that a dump changes.
@@ -91,7 +92,7 @@ func (b *brake) merge(n brakeNote) {
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
 		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
-		append(old.EOFs, n.EOFs...),
+		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...),
 	}
 }
 
@@ -122,7 +123,7 @@ func (b *brake) apply(tree *Tree) error {
 	for i, p := range tree.still {
 		tree.still[i].stopped = b.noted(p.pid) == nil // by another
 		jobs.Go(func() error {
-			if err := b.save(p.pid, p.caught); err != nil {
+			if err := b.save(p.pid, p.status); err != nil {
 				return fmt.Errorf("hold process %q: %w", p.name, err)
 			}
 			return nil
@@ -130,6 +131,8 @@ func (b *brake) apply(tree *Tree) error {
 	}
 	if err := jobs.Wait(); err != nil {
 		return err
+	} else if err := remapSemaphores(*tree); err != nil {
+		return fmt.Errorf("map a semaphore by its name: %w", err)
 	}
 	return b.hideStops(*tree, told)
 }
@@ -260,7 +263,7 @@ func awaitStop(pid int, patience time.Duration) (stopped []int, err error) {
 	}
 }
 
-func (b *brake) save(pid int, caught uint64) error {
+func (b *brake) save(pid int, s status) error {
 	saved := &trace.Saved{PID: pid}
 	tids, err := awaitStop(pid, stopPatience)
 	if err != nil {
@@ -272,8 +275,9 @@ func (b *brake) save(pid int, caught uint64) error {
 	}); err != nil {
 		return err
 	}
-	saved.ChooseTripwire(caught)
-	if err := b.note(brakeNote{PID: pid, Saved: saved}); err != nil {
+	stops, waiting, err := findStops(s.ownID, saved.Threads)
+	saved.ChooseTripwire(s.caught | s.pending | waiting)
+	if err := cmp.Or(err, b.note(brakeNote{PID: pid, Saved: saved, Stops: stops})); err != nil {
 		return err
 	}
 	return saved.Arm(func(old trace.Action) error { return b.note(brakeNote{PID: pid, Trap: &old}) })
@@ -440,7 +444,17 @@ func (b *brake) release(root int) error {
 	if err := continueTree(root, b.holds); err != nil {
 		return err
 	}
+	repeatStops(root, b.stops())
 	return b.forget()
+}
+
+func (b *brake) stops() (all []waitingStop) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, n := range b.notes {
+		all = append(all, n.Stops...)
+	}
+	return all
 }
 
 func (b *brake) forget() error {

@@ -73,8 +73,8 @@ func checkDeleted(pid int, link, name string, mounts func() []*mountinfo.Info) e
 		return nil
 	case file.Nlink == 0:
 		return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which has over %d MiB", path, ghostLimit>>20), Remedy: "close it"}
-	case strings.HasPrefix(path, "/dev/shm/sem."): // which sem_open maps by a name of its own, and then links
-		return mover.Obstacle{Reason: "the task has made a semaphore with sem_open, which still has its name", Remedy: "remove that name from /dev/shm"}
+	case semaphoreName(pid, link) != "":
+		return nil
 	}
 	return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which still has another name or is in its image", path), Remedy: "close it, or remove its other names"}
 }

@@ -10,8 +10,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/task/criu/trace"
 )
 
 // CRIU makes every eventfd a plain one, with 32 bits of its count.
@@ -51,16 +49,8 @@ func setCounter(s subject, c counter) error {
 	})
 }
 
-// A semaphore is the descriptors of an eventfd with EFD_SEMAPHORE.
-type semaphore []semaphoreFD
-
-type semaphoreFD struct {
-	Process, FD int
-	// Flags has O_NONBLOCK and O_CLOEXEC.
-	Flags uint64
-}
-
-func readSemaphores(tree Tree, view *hiddenView) (all []semaphore, err error) {
+// readSemaphores returns the descriptors of each eventfd with EFD_SEMAPHORE.
+func readSemaphores(tree Tree, view *hiddenView) (all []holders, err error) {
 	var firsts []descriptor
 	err = eachDescriptor(tree, func(d descriptor) error {
 		if d.name != eventfdName {
@@ -68,74 +58,26 @@ func readSemaphores(tree Tree, view *hiddenView) (all []semaphore, err error) {
 		} else if is, err := view.of(d.pid).File(d.number).IsSemaphore(); !is {
 			return err
 		}
-		info, err := d.info()
-		flags, unread := descriptorFlags(info)
 		at := slices.IndexFunc(firsts, d.isTwin)
 		if at < 0 {
 			at, firsts, all = len(all), append(firsts, d), append(all, nil)
 		}
-		all[at] = append(all[at], semaphoreFD{d.process.ownID, d.number, flags})
-		return cmp.Or(err, unread)
+		return all[at].add(d)
 	})
 	return all, cmp.Or(err, view.err)
 }
 
 // remakeSemaphores has a restored tree put new ones in the place of what CRIU has made. The inventory has their counts.
-func remakeSemaphores(tree Tree, ids map[int]int, all []semaphore) error {
-	if len(all) == 0 {
-		return nil
-	}
-	watches, err := allWatches(tree)
-	lacking := 0
-	for set, members := range watches {
-		lacking += len(members)
-		watches[set] = slices.DeleteFunc(members, func(w watch) bool {
-			held := func(h semaphoreFD) bool { return ids[h.Process] == set.pid && h.FD == int(w.number) }
-			return !slices.ContainsFunc(slices.Concat(all...), held) || !set.watches(descriptor{number: int(w.number)}, 0)
-		})
-	}
-	for i := 0; i < len(all) && err == nil; i++ {
-		err = all[i].remake(ids)
-	}
-	for set, members := range watches {
-		for i := 0; i < len(members) && err == nil; i++ {
-			if w := members[i]; !set.watches(descriptor{number: int(w.number)}, 0) { // or another descriptor of the set has served
-				err = trace.Batch(set.pid, []trace.Call{w.call(uint64(set.number), unix.EPOLL_CTL_ADD)})
+func remakeSemaphores(tree Tree, ids map[int]int, all []holders) error {
+	return slices.Concat(all...).keepWatched(tree, ids, func() error {
+		for _, h := range all {
+			made, err := unix.Eventfd(0, unix.EFD_SEMAPHORE|unix.EFD_CLOEXEC)
+			if err != nil {
+				return os.NewSyscallError("eventfd", err)
+			} else if err := errors.Join(h.give(ids, made), unix.Close(made)); err != nil {
+				return err
 			}
 		}
-	}
-	watches, unread := allWatches(tree)
-	for _, members := range watches {
-		lacking -= len(members)
-	}
-	if err = cmp.Or(err, unread); err == nil && lacking != 0 {
-		return errors.New("an epoll set watches it by a descriptor that has been closed")
-	}
-	return err
-}
-
-func allWatches(tree Tree) (map[descriptor][]watch, error) {
-	all := map[descriptor][]watch{}
-	return all, eachDescriptor(tree, func(d descriptor) (err error) {
-		if d.name == epollName {
-			_, all[d], err = d.readWatches()
-		}
-		return err
+		return nil
 	})
-}
-
-func (s semaphore) remake(ids map[int]int) error {
-	made, err := unix.Eventfd(0, unix.EFD_SEMAPHORE|unix.EFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("eventfd", err)
-	}
-	for _, h := range s {
-		err = cmp.Or(err, unix.SetNonblock(made, h.Flags&unix.O_NONBLOCK != 0), trace.Visit(ids[h.Process], func(g trace.Guest) error {
-			return lend(g, made, func(theirs uint64) error {
-				_, err := g.Call(unix.SYS_DUP3, theirs, uint64(h.FD), h.Flags&unix.O_CLOEXEC)
-				return err
-			})
-		}))
-	}
-	return errors.Join(err, unix.Close(made))
 }

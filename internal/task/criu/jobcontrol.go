@@ -79,7 +79,7 @@ func continueTree(root int, held func(pid int) bool) error {
 				return c, os.NewSyscallError("kill", err)
 			}
 		}
-		for _, discarded := range []unix.Signal{unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU} {
+		for _, discarded := range discardedSignals {
 			if s.awaits(discarded) {
 				_ = unix.Kill(pid, discarded) // or it has ended
 			}

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -53,7 +52,7 @@ func (s *descriptors) checkSocket(fd int) error {
 	}
 	switch {
 	case family == unix.AF_UNIX:
-		return cmp.Or(checkPeerUser(fd), s.addFile(fd))
+		return s.addFile(fd)
 	case family != unix.AF_INET && family != unix.AF_INET6:
 		return nil
 	case protocol == unix.IPPROTO_MPTCP:

@@ -163,47 +163,23 @@ func takeMappedLocks(s subject, all []mappedLock) error {
 			if at < 0 {
 				return errors.New("the copy lacks the mapping")
 			}
-			err = all[i].take(g, mappings[at], procPath(s.pid, fmt.Sprintf("map_files/%x-%x", all[i].Start, all[i].End)))
+			err = all[i].take(g, s.pid, mappings[at])
 		}
 		return err
 	})
 }
 
-func (l mappedLock) take(g trace.Guest, old precopy.Mapping, link string) error {
-	access, how := os.O_RDONLY, uint64(unix.LOCK_SH)
-	if opened, err := os.Lstat(link); err == nil && opened.Mode()&unix.S_IWUSR != 0 {
-		access = os.O_RDWR
-	}
-	if l.Write {
+// take keeps the settings of the mapping that CRIU has made.
+func (l mappedLock) take(g trace.Guest, pid int, m precopy.Mapping) error {
+	how, link := uint64(unix.LOCK_SH), mappingLink(pid, l.Span)
+	if m.Span, m.Protection, m.Offset = l.Span, l.Protection, l.Offset; l.Write {
 		how = unix.LOCK_EX
 	}
-	file, err := os.OpenFile(link, access, 0)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(lend(g, int(file.Fd()), func(theirs uint64) error {
+	return mapAgain(g, pid, m, link, func(theirs uint64) error {
 		if _, err := g.Call(unix.SYS_FLOCK, theirs, how|unix.LOCK_NB); err != nil {
 			name, _ := os.Readlink(link)
 			return fmt.Errorf("%w (%w)", lockRefused(name), err)
 		}
-		return l.replace(g, old, theirs)
-	}), file.Close())
-}
-
-// replace maps a descriptor over the mapping that CRIU has made, with that one's settings.
-func (l mappedLock) replace(g trace.Guest, old precopy.Mapping, fd uint64) error {
-	flags := uint64(unix.MAP_SHARED | unix.MAP_FIXED)
-	if old.InMemory() {
-		flags |= unix.MAP_LOCKED
-		if _, err := g.Call(unix.SYS_MUNLOCK, l.Start, l.Size()); err != nil { // or both would count against its limit
-			return err
-		}
-	}
-	_, err := g.Call(unix.SYS_MMAP, l.Start, l.Size(), l.Protection, flags, fd, l.Offset)
-	for _, advice := range old.Advice() {
-		if err == nil {
-			_, err = g.Call(unix.SYS_MADVISE, l.Start, l.Size(), advice)
-		}
-	}
-	return err
+		return nil
+	})
 }

@@ -22,7 +22,7 @@ func (s *descriptors) addUnix(fd, kind int) error {
 	if family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN); err != nil || family != unix.AF_UNIX {
 		return os.NewSyscallError("getsockopt", err)
 	}
-	if err := cmp.Or(checkNonePassed(fd), checkNoCredentials(fd), checkPeerUser(fd), s.addFile(fd)); err != nil || kind == unix.SOCK_STREAM {
+	if err := cmp.Or(checkNonePassed(fd), checkNoCredentials(fd), s.addFile(fd)); err != nil || kind == unix.SOCK_STREAM {
 		return err
 	}
 	return s.countMessages(fd, kind)

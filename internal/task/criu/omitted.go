@@ -22,7 +22,9 @@ type omitted struct {
 	Affinities  []affinity    `json:"affinities,omitempty"`
 	Code        []firstCode   `json:"code,omitempty"` // of every process
 	Inventory   inventory     `json:"inventory,omitzero"`
-	Semaphores  []semaphore   `json:"semaphores,omitempty"`
+	Semaphores  []holders     `json:"semaphores,omitempty"`
+	Peers       []unixPeer    `json:"peers,omitempty"`
+	Stops       []waitingStop `json:"stops,omitempty"`
 	Told        []toldSet     `json:"told,omitempty"`
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
 	CgroupFiles []string      `json:"cgroup_files,omitempty"`
@@ -33,7 +35,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [10]error
+	var errs [11]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
@@ -45,6 +47,8 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Told, errs[7] = readTold(o.sets, view)
 	o.CgroupFiles, errs[8] = readCgroupFiles(tree)
 	o.Databases, errs[9] = readDatabases(tree)
+	o.Peers, errs[10] = readPeers(tree, view)
+	o.Stops = tree.brake.stops()
 	return errors.Join(errs[:]...)
 }
 
@@ -113,6 +117,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	}
 	if err := remakeSemaphores(tree, ids, o.Semaphores); err != nil {
 		return fmt.Errorf("restore an eventfd with EFD_SEMAPHORE: %w", err)
+	}
+	if err := restorePeers(tree, ids, o.Peers); err != nil {
+		return fmt.Errorf("restore what SO_PEERCRED says of a Unix socket: %w", err)
 	}
 	for process, descriptors := range lacking {
 		if err := reopen(ids[process], descriptors); err != nil {

@@ -25,11 +25,12 @@ type status struct {
 	tracer, parent  int
 	caught, ignored uint64 // a bit for each signal that has a handler, or is ignored
 	pending         uint64 // and for each that waits for any of its threads
+	ownPending      uint64 // or for this one
 	resident        uint64 // bytes of private memory, and of swap
 	ownID           int    // in its own PID namespace, which a restore keeps
 }
 
-func (s status) awaits(signal unix.Signal) bool { return s.pending>>(signal-1)&1 != 0 }
+func (s status) awaits(signal unix.Signal) bool { return hasSignal(s.pending, signal) }
 
 // gone reports whether a call failed because its process, thread or descriptor no longer exists.
 func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
@@ -59,6 +60,8 @@ func readStatus(pid int) (s status, err error) {
 			s.resident += kilobytes << 10
 		case "Threads":
 			s.ended, s.headless = s.ended && (value == "0" || value == "1"), s.ended && value != "0" && value != "1"
+		case "SigPnd":
+			s.ownPending, err = strconv.ParseUint(value, 16, 64)
 		case "ShdPnd":
 			s.pending, err = strconv.ParseUint(value, 16, 64)
 		case "SigIgn":

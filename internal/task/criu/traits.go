@@ -46,6 +46,7 @@ var descriptorTraits = []trait{
 	interfaceOption("unicast interface", unix.IPPROTO_IPV6, unix.IPV6_UNICAST_IF, networkOrder),
 	chosenInterface("IPv4 multicast interface", readMulticastIndex, setMulticastIndex),
 	interfaceOption("IPv4 unicast interface", unix.IPPROTO_IP, unix.IP_UNICAST_IF, networkOrder),
+	newTrait("port's filter", readSteering, setSteering),
 	newTrait("unreported ICMP error", readICMPError, drawICMPError),
 }
 

@@ -28,21 +28,18 @@ func confirmed(check func(Tree) error) func(Tree) error {
 
 // checkNoHiddenFilter fails for a socket's filter that no call shows.
 func checkNoHiddenFilter(tree Tree) error {
-	view := &hiddenView{tree: tree}
-	return eachDescriptor(tree, func(d descriptor) error {
+	view, ports := &hiddenView{tree: tree}, steeredPorts{}
+	err := eachDescriptor(tree, func(d descriptor) error {
 		if !d.isSocket() {
 			return nil
 		}
-		socket := view.of(d.pid).File(d.number)
-		steered, err := socket.IsSteered()
-		groups, unread := socket.Groups()
-		if steered {
-			return errors.New("a BPF program chooses among the sockets of its port, which cannot be carried")
-		} else if slices.ContainsFunc(groups, func(g hidden.Group) bool { return g.Filtered }) {
+		groups, err := view.of(d.pid).File(d.number).Groups()
+		if slices.ContainsFunc(groups, func(g hidden.Group) bool { return g.Filtered }) {
 			return errSourceFilter
 		}
-		return cmp.Or(view.err, err, unread)
+		return cmp.Or(view.err, err, ports.add(subject{d, view, nil}))
 	})
+	return cmp.Or(err, ports.check())
 }
 
 // checkCodeReadable fails if anonymous code begins with a guard page. CRIU has the process read there, in its search for a vDSO.
@@ -74,17 +71,4 @@ func checkNoNotify(fd int) error {
 		return errors.New("a directory is watched with F_NOTIFY, which cannot be carried")
 	}
 	return nil
-}
-
-// checkPeerUser fails if a Unix server has accepted another user's connection. CRIU connects it anew as root, and SO_PEERCRED would say so.
-func checkPeerUser(fd int) error {
-	if _, err := unix.Getpeername(fd); err != nil || unixName(unix.Getsockname(fd)) == "" {
-		return nil
-	}
-	var own unix.Stat_t
-	peer, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
-	if err := cmp.Or(err, unix.Fstat(fd, &own)); err != nil || peer.Uid == 0 || peer.Uid == own.Uid || int32(peer.Uid) == -1 { // a datagram socket has none
-		return err
-	}
-	return fmt.Errorf("a Unix socket has a connection from user %d, which after a move would seem to be root's", peer.Uid)
 }

@@ -9,9 +9,12 @@
 #include <poll.h>
 #include <pthread.h>
 #include <pty.h>
+#include <semaphore.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
@@ -416,6 +419,109 @@ static int parent_told_late(void) {
 	return !kill(parent, SIGUSR1) && !eventfd_read(told, &value) && value == 1;
 }
 
+static struct sockaddr_in6 steered = {AF_INET6, 7, 0, IN6ADDR_LOOPBACK_INIT};
+
+// A datagram's first byte chooses its socket.
+static int steered_socket(void) {
+	struct sock_fprog filter = {2, (struct sock_filter[]){{BPF_LD | BPF_B | BPF_ABS}, {BPF_RET | BPF_A}}};
+	int fd = socket(AF_INET6, SOCK_DGRAM, 0), one = 1;
+	if (SET(fd, SOL_SOCKET, SO_REUSEPORT, one) || bind(fd, (void *)&steered, sizeof steered) || SET(fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, filter)) abort();
+	return fd;
+}
+
+static int steered_port(void) {
+	struct pollfd all[4];
+	for (int i = 0; i < 4; i++) all[i] = (struct pollfd){steered_socket(), POLLIN};
+	if (!fork()) rest();
+	await_move();
+	int client = socket(AF_INET6, SOCK_DGRAM, 0), kept = 1;
+	for (char i = 0, got; i < 4 && kept; i++) {
+		sendto(client, &i, 1, 0, (void *)&steered, sizeof steered);
+		kept = poll(all, 4, -1) && recv(all[i].fd, &got, 1, MSG_DONTWAIT) == 1;
+	}
+	return kept;
+}
+
+static int names(int fd, int process, int user) {
+	struct ucred peer;
+	return !getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) && peer.uid == user && (!process || peer.pid == process);
+}
+
+static int socket_pairs(void) {
+	char data[9];
+	int stream[2], packets[2], widow[2], set = epoll_create1(0), size = 5000;
+	only(SIGIO);
+	if (seteuid(1234) || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, stream) || socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, packets) ||
+	    socketpair(AF_UNIX, SOCK_STREAM, 0, widow) || seteuid(0))
+		abort();
+	send(stream[0], "abc", 3, 0), shutdown(stream[0], SHUT_WR), send(packets[1], "d", 1, 0), send(packets[1], "ef", 2, 0), send(widow[1], "g", 1, 0), close(widow[1]);
+	prctl(PR_SET_DUMPABLE, 1);
+	SET(stream[0], SOL_SOCKET, SO_SNDBUF, size), fcntl(stream[0], F_SETOWN, getpid()), fcntl(stream[0], F_SETFL, O_ASYNC), watch(set, packets[0], EPOLLIN);
+	await_move();
+	return names(stream[0], getpid(), 1234) && prctl(PR_GET_DUMPABLE) && !geteuid() && names(stream[1], 0, 1234) && names(packets[0], 0, 1234) && names(widow[0], 0, 1234) && !pending(SIGIO) &&
+		events(set) == 1 << packets[0] && read(packets[0], data, 9) == 1 && read(packets[0], data, 9) == 2 && read(packets[0], data, 9) < 0 &&
+		read(stream[1], data, 9) == 3 && !read(stream[1], data, 9) && read(widow[0], data, 9) == 1 && !read(widow[0], data, 9) &&
+		option(stream[0], SOL_SOCKET, SO_SNDBUF) == 2 * size && fcntl(stream[0], F_GETFD) && send(stream[1], "h", 1, 0) == 1 && pending(SIGIO);
+}
+
+static int unix_clients(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), clients[2], served[2];
+	char good[2];
+	if (bind(listener, (void *)&at, 9) || seteuid(77) || listen(listener, 1) || seteuid(0)) abort();
+	for (int i = 0; i < 2; served[i++] = accept(listener, 0, 0)) {
+		if ((clients[i] = fork())) continue;
+		int fd = socket(AF_UNIX, SOCK_STREAM, 0);
+		if (seteuid(i * 1234) || connect(fd, (void *)&at, 9) || seteuid(0) || send(fd, "", 1, 0) < 0 || read(fd, good, 1) < 0) abort();
+		*good = names(fd, getppid(), 77), send(fd, good, 1, 0), rest();
+	}
+	for (int i = 0; i < 2; i++) recv(served[i], good, 1, 0);
+	await_move();
+	for (int i = 0; i < 2; i++) send(served[i], "", 1, 0), recv(served[i], good + i, 1, 0);
+	int late = socket(AF_UNIX, SOCK_STREAM, 0);
+	return good[0] && good[1] && names(served[0], clients[0], 0) && names(served[1], clients[1], 1234) && !connect(late, (void *)&at, 9) && names(late, getpid(), 77);
+}
+
+static void *keep_stop(void *unused) {
+	only(SIGTSTP), raise(SIGTSTP);
+	await_move();
+	sigset_t set = only(SIGTSTP);
+	return sigtimedwait(&set, 0, &(struct timespec){0}) > 0 ? "" : 0;
+}
+
+static int threads_stops(void) { return only(SIGTTIN), raise(SIGTTIN), in_thread(keep_stop) && pending(SIGTTIN); }
+
+static int named_semaphore(void) {
+	char path[32];
+	int value;
+	sprintf(path, "/perch-memory-%lx", *(long *)getauxval(AT_RANDOM));
+	sem_t *made = sem_open(path, O_CREAT | O_EXCL, 0600, 0);
+	if (!fork()) _exit(sem_wait(made));
+	await_move();
+	sem_post(made), wait(0), sem_post(made), sem_close(made);
+	return !sem_getvalue(sem_open(path, 0), &value) & !sem_unlink(path) && value == 1;
+}
+
+static int waiting_client(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(listener, (void *)&at, 9)) abort();
+	if (!fork()) listen(listener, 1), rest();
+	while (connect(client, (void *)&at, 9)) usleep(1000);
+	await_move();
+	return send(client, "x", 1, MSG_NOSIGNAL) == 1 && recv(accept(listener, 0, 0), &at, 1, 0) == 1;
+}
+
+static int ended_client(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(listener, (void *)&at, 9) || listen(listener, 1)) abort();
+	if (!fork()) _exit(setuid(1234) || connect(client, (void *)&at, 9));
+	int served = accept(listener, 0, 0);
+	wait(0), await_move();
+	return names(served, 0, 1234) && names(client, getpid(), 0);
+}
+
 // The rest cannot be carried.
 
 static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
@@ -474,17 +580,9 @@ static int headless_child(void) {
 
 static int notify(void) { return stays(!fcntl(open("/usr", O_RDONLY), F_NOTIFY, DN_CREATE)); }
 
-static int steered_port(void) {
-	struct sock_fprog filter = {1, &(struct sock_filter){BPF_RET}};
-	int fd = socket(AF_INET6, SOCK_DGRAM, 0), one = 1;
-	return stays(!SET(fd, SOL_SOCKET, SO_REUSEPORT, one) && !SET(fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, filter));
-}
-
-static int other_user(void) {
-	struct sockaddr_un at = {AF_UNIX, "\0server"};
-	int listener = socket(AF_UNIX, SOCK_STREAM, 0);
-	return stays(!bind(listener, (void *)&at, 9) && !listen(listener, 1) && !seteuid(1234) && !connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&at, 9) &&
-		!seteuid(0) && accept(listener, 0, 0) > 0);
+static int disordered_port(void) {
+	int first = steered_socket();
+	return steered_socket(), dup(first), close(first), stays(1);
 }
 
 int main(int count, char **words) {
@@ -521,6 +619,13 @@ int main(int count, char **words) {
 	HABIT(watch_flags);
 	HABIT(endless_waits);
 	HABIT(parent_told_late);
+	HABIT(steered_port);
+	HABIT(socket_pairs);
+	HABIT(unix_clients);
+	HABIT(threads_stops);
+	HABIT(named_semaphore);
+	HABIT(waiting_client);
+	HABIT(ended_client);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
@@ -532,7 +637,6 @@ int main(int count, char **words) {
 	HABIT(exit_signal);
 	HABIT(headless_child);
 	HABIT(notify);
-	HABIT(steered_port);
-	HABIT(other_user);
+	HABIT(disordered_port);
 	abort();
 }

@@ -22,7 +22,7 @@ var (
 func (t Thread) File(fd int) File {
 	f := File{walk: walk{Probe: t.probe}}
 	if table := f.read(t.address, descriptorTable); table != 0 {
-		f.address = f.read(table+8*uint64(fd), listNext)
+		f.address = f.element(table, fd)
 	}
 	return f
 }
@@ -120,12 +120,58 @@ func (f File) Inputs() (both [2]Input, _ error) {
 	return both, f.err
 }
 
-var portProgram = memberOf("socket", "sk.sk_reuseport_cb.prog")
+var (
+	portGroup, portProgram  = memberOf("socket", "sk.sk_reuseport_cb"), memberOf("sock_reuseport", "prog")
+	portCount, portSockets  = memberOf("sock_reuseport", "num_socks"), memberOf("sock_reuseport", "socks")
+	filterCount, filterCode = memberOf("bpf_prog", "orig_prog.len"), memberOf("bpf_prog", "orig_prog.filter")
+)
 
-// IsSteered reports whether a program chooses among the sockets that share this one's port.
-func (f File) IsSteered() (bool, error) {
-	program := f.read(f.private(), portProgram)
-	return program != 0, f.err
+// A Steering is a program that chooses among the sockets which share a port.
+type Steering struct {
+	// Code is nil unless it is classic BPF.
+	Code []uint64
+	// Place is the number by which it chooses this socket, among so many.
+	Place, Sockets int
+	// Port tells this machine's groups of sockets apart.
+	Port uint64 `json:"-"`
+}
+
+// Steering returns nil if a socket's port has none.
+func (f File) Steering() (*Steering, error) {
+	group := f.read(f.private(), portGroup)
+	program := f.read(group, portProgram)
+	if program == 0 {
+		return nil, f.err
+	}
+	s, socket := &Steering{Sockets: int(f.read(group, portCount)), Port: group}, f.read(f.private(), socketState)
+	for s.Place < s.Sockets && f.element(group+f.offset(portSockets), s.Place) != socket {
+		s.Place++
+	}
+	for i := range int(f.read(program, filterCount)) {
+		s.Code = append(s.Code, f.element(f.read(program, filterCode), i))
+	}
+	return s, f.err
+}
+
+var (
+	unixPeer                      = memberOf("unix_sock", "peer.sk_socket.file.f_inode.i_ino")
+	socketShutdown, socketBacklog = memberOf("sock", "sk_shutdown"), memberOf("sock", "sk_max_ack_backlog")
+)
+
+// A UnixState is that of a Unix socket.
+type UnixState struct {
+	// Peer is the inode of its other end, or zero.
+	Peer                           uint64
+	ShutForReading, ShutForWriting bool
+	Backlog                        int
+}
+
+// Unix is for such a socket.
+func (f File) Unix() (UnixState, error) {
+	socket := f.read(f.private(), socketState)
+	shut := f.read(socket, socketShutdown)
+	s := UnixState{f.read(socket, unixPeer), shut&1 != 0, shut&2 != 0, int(f.read(socket, socketBacklog))}
+	return s, f.err
 }
 
 // A Group is a socket's membership of a multicast group.

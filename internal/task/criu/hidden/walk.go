@@ -63,6 +63,9 @@ func (w *walk) byteAt(at uint64) (value uint64) {
 	return value
 }
 
+// element returns one of an array of words.
+func (w *walk) element(array uint64, i int) uint64 { return w.read(array+8*uint64(i), listNext) }
+
 func (w *walk) offset(m *member) uint64 { return uint64(w.way(m)[0].Offset) }
 
 // chain follows links from an address, until one is nil, leads to end, or leads to itself.

@@ -36,11 +36,11 @@ type Saved struct {
 	MayUseTiles, TrapsInstructions bool
 }
 
-// ChooseTripwire takes one of those that SIGCONT discards, so the program never gets it. It leaves zero if all are caught.
-func (s *Saved) ChooseTripwire(caught uint64) {
+// ChooseTripwire takes one of those that SIGCONT discards, so the program never gets it. It leaves zero if all are taken.
+func (s *Saved) ChooseTripwire(taken uint64) {
 	first := slices.IndexFunc(s.Threads, func(c Context) bool { return c.Thread == s.PID })
 	for _, signal := range []unix.Signal{unix.SIGTTIN, unix.SIGTTOU, unix.SIGTSTP} {
-		if bit := uint64(1) << (signal - 1); first >= 0 && caught&bit == 0 {
+		if bit := uint64(1) << (signal - 1); first >= 0 && taken&bit == 0 {
 			s.Tripwire, s.Unblocked = signal, s.Threads[first].Mask&bit
 			return
 		}
