@@ -57,7 +57,10 @@ type brakeNote struct {
 }
 
 // A usedSocket has the options that a dump changes.
-type usedSocket struct{ FD, PeekOffset, ReuseAddress int }
+type usedSocket struct {
+	FD, PeekOffset, ReuseAddress int
+	Name                         string // which earlier supervisors did not note
+}
 
 // A usedPlace is how far a directory had been listed.
 type usedPlace struct {
@@ -307,7 +310,7 @@ func (b *brake) noteSockets(tree Tree) error {
 		used, err := borrowEach(sockets, func(d descriptor, fd int, all []usedSocket) ([]usedSocket, error) {
 			offset, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF) // which most kinds lack
 			reuse, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR)
-			return append(all, usedSocket{d.number, offset, reuse}), err
+			return append(all, usedSocket{d.number, offset, reuse, d.name}), err
 		})
 		if err := cmp.Or(err, b.note(brakeNote{PID: p.pid, Sockets: used})); err != nil {
 			return err
@@ -391,20 +394,45 @@ func isEnding(pid int) bool {
 	return err == nil && (s.ended || s.awaits(unix.SIGKILL))
 }
 
-// mend changes only the handler of a process that somebody has continued, since the rest of the note is then out of date.
-func (n *brakeNote) mend(root int, continued bool) error {
+func (n *brakeNote) mend(root int, continued bool) (err error) {
 	if continued {
-		n.Running, n.Saved = true, &trace.Saved{PID: n.PID, Unblocked: n.Saved.Unblocked}
-		if err := cmp.Or(stopProcess(n.PID), n.Saved.SaveAreas()); err != nil {
-			return err
-		}
-	} else if err := n.restore(root); err != nil {
+		err = n.rescue()
+	} else {
+		err = n.restore(root)
+	}
+	if err != nil || n.Trap == nil {
 		return err
 	}
-	if n.Trap == nil {
-		return nil
-	}
 	return n.Saved.Disarm(*n.Trap)
+}
+
+// rescue is for a process that somebody has continued. It undoes only what is CRIU's beyond doubt, since the note is out of date.
+func (n *brakeNote) rescue() error {
+	n.Running = true
+	if err := stopProcess(n.PID); err != nil {
+		return err
+	}
+	tids, err := threadsOf(n.PID)
+	diverted, unrescued := spread(slices.DeleteFunc(n.Saved.Threads, func(c trace.Context) bool { return !slices.Contains(tids, c.Thread) }), trace.RescueThreads)
+	if err := cmp.Or(err, unrescued, endRepairs(Tree{still: []process{{pid: n.PID}}})); err != nil {
+		return err
+	} else if armed, err := n.Saved.IsArmed(); !armed {
+		return err
+	}
+	return cmp.Or(n.Saved.Clean(n.Free, false, len(diverted) > 0), n.restoreSockets())
+}
+
+func (n *brakeNote) restoreSockets() (err error) {
+	for _, s := range n.Sockets {
+		if name, _ := nameOf(descriptor{pid: n.PID, number: s.FD}.link()); name != cmp.Or(s.Name, name) {
+			continue
+		}
+		err = cmp.Or(err, borrow(n.PID, s.FD, func(fd int) error {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, s.PeekOffset)
+			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, s.ReuseAddress)
+		}))
+	}
+	return err
 }
 
 func (n *brakeNote) restore(root int) error {
@@ -414,16 +442,12 @@ func (n *brakeNote) restore(root int) error {
 	diverted, err := spread(n.Saved.Threads, trace.RestoreThreads)
 	if err != nil {
 		return err
-	} else if err := n.Saved.Clean(n.Free, diverted); err != nil {
+	}
+	serving := slices.Contains(diverted, n.PID) // the first thread, which alone opens files and areas for CRIU
+	if err := n.Saved.Clean(n.Free, serving, len(diverted) > 0); err != nil {
 		return err
 	}
-	err = endRepairs(Tree{still: []process{{pid: n.PID}}})
-	for _, s := range n.Sockets {
-		err = cmp.Or(err, borrow(n.PID, s.FD, func(fd int) error {
-			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, s.PeekOffset)
-			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, s.ReuseAddress)
-		}))
-	}
+	err = cmp.Or(endRepairs(Tree{still: []process{{pid: n.PID}}}), n.restoreSockets())
 	for _, p := range n.Places {
 		err = cmp.Or(err, borrow(n.PID, p.FD, func(fd int) error {
 			_, err := unix.Seek(fd, p.Place, io.SeekStart)

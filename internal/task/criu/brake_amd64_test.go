@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,17 +24,18 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/task/criu/trace"
+	"perch.example/perch/tests/known"
 )
 
 var killStride = flag.Int("kill-stride", 9, "kill CRIU at one in this many of its calls")
 
 // sleepers starts the program of that name, and returns its first process and all that can be seen of it.
-func sleepers(t *testing.T) (root int, state string) {
+func sleepers(t *testing.T, flags ...string) (root int, state string) {
 	if _, err := exec.LookPath("criu"); err != nil || os.Geteuid() != 0 {
 		t.Skip("it needs root, and CRIU on PATH")
 	}
 	program := filepath.Join(t.TempDir(), "sleepers")
-	if out, err := exec.Command("gcc", "-pthread", "-o", program, "testdata/sleepers.c").CombinedOutput(); err != nil {
+	if out, err := exec.Command("gcc", append(flags, "-pthread", "-o", program, "testdata/sleepers.c")...).CombinedOutput(); err != nil {
 		t.Fatal(err, string(out))
 	}
 	runtime.LockOSThread() // which then ends with the test
@@ -47,12 +49,14 @@ func sleepers(t *testing.T) (root int, state string) {
 	return job.Process.Pid, stateOf(job.Process.Pid)
 }
 
+const notAsleep = "they do not all sleep:\n"
+
 // stateOf waits until all three threads sleep, and describes them.
 func stateOf(root int) (state string) {
 	wanted := regexp.MustCompile(`(?m)^(Name|State|TracerPid|SigPnd|ShdPnd|SigBlk|SigIgn|SigCgt):.*\n`)
 	for began := time.Now(); strings.Count(state, "sleeper\nState:\tS") < 3; time.Sleep(time.Millisecond) {
-		if must(readStatus(root)).ended || time.Since(began) > time.Minute {
-			return "they do not all sleep:\n" + state
+		if must(listZombies(root)) != nil || time.Since(began) > time.Minute {
+			return notAsleep + state
 		}
 		state = ""
 		for _, pid := range must(tree(root)) {
@@ -92,18 +96,24 @@ func registersOf(tree Tree) (text string) {
 	return text
 }
 
+func cacheKernel(t *testing.T) {
+	must(0, unix.Mount("run", "/run", "tmpfs", 0, "")) // where CRIU keeps what it learns of the kernel
+	must(0, criuCommand(t.Context(), "check").Run())
+}
+
 func letGo(t *testing.T, b *brake, root int) {
 	resumeSleeps(b.mend(t.Context(), root))
 	must(0, b.release(root))
 }
 
 // dumpUntil kills CRIU just before the nth of its calls that may bear on the tree. It reports whether there were so many.
-func dumpUntil(t *testing.T, root, n int) (killed bool) {
+// It calls before just then.
+func dumpUntil(t *testing.T, root, n int, before func(), inherited ...*os.File) (killed bool) {
 	images := Images{dir: scratch(filepath.Join(t.TempDir(), "dump"))}
 	must(0, errors.Join(images.create(dumpSettings), extendSettings(images, images.WorkDir(), "")))
 	options := programOptions(images)
 	options.Pid, options.LeaveRunning = new(int32(root)), new(true)
-	criu, result := must(startWorker(nil)), make(chan error, 1)
+	criu, result := must(startWorker(inherited)), make(chan error, 1)
 	defer criu.end()
 	must(0, criu.begin(rpc.CriuReqType_DUMP, options))
 	var dumped atomic.Bool
@@ -120,6 +130,7 @@ func dumpUntil(t *testing.T, root, n int) (killed bool) {
 				continue
 			} else if n--; n < 0 {
 				killed = true
+				before()
 				return unix.Kill(criu.pid, unix.SIGKILL)
 			}
 		}
@@ -134,8 +145,7 @@ func dumpUntil(t *testing.T, root, n int) (killed bool) {
 func TestATreeIsAsItWasWheneverCRIUIsKilled(t *testing.T) {
 	t.Parallel()
 	root, state := sleepers(t)
-	must(0, unix.Mount("run", "/run", "tmpfs", 0, "")) // where CRIU keeps what it learns of the kernel
-	must(0, criuCommand(t.Context(), "check").Run())
+	cacheKernel(t)
 	notes, registers := filepath.Join(t.TempDir(), "brake"), ""
 	for n, killed := 0, true; killed; n += *killStride {
 		tree, first, next := Tree{Root: root}, &brake{path: notes}, &brake{path: notes}
@@ -144,7 +154,7 @@ func TestATreeIsAsItWasWheneverCRIUIsKilled(t *testing.T) {
 		if now := registersOf(tree); n > 0 && now != registers {
 			t.Fatalf("before call %d the registers are\n%swere\n%s", n, now, registers)
 		}
-		registers, killed = registersOf(tree), dumpUntil(t, root, n)
+		registers, killed = registersOf(tree), dumpUntil(t, root, n, func() {})
 		must(0, errors.Join(first.file.Close(), next.load())) // as if the supervisor had died too
 		letGo(t, next, root)
 		if now := stateOf(root); now != state {
@@ -199,5 +209,53 @@ func TestASleepIsFoundThatWasJustAboutToGoOn(t *testing.T) {
 	must(0, b.apply(&tree))
 	if found := must(readSleeps(tree, must(b.seized(tree)))); len(found) != 3 {
 		t.Errorf("the sleeps of three threads are %+v", found)
+	}
+}
+
+// continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it.
+func continueAndKill(t *testing.T, root, n int) (killed bool) {
+	tree, b := Tree{Root: root}, new(brake)
+	must(0, errors.Join(b.apply(&tree), tree.settleDescriptors(), b.noteDescriptors(tree), b.noteSockets(tree)))
+	must(b.seized(tree))
+	killed = dumpUntil(t, root, n, func() { must(0, unix.Kill(-root, unix.SIGCONT)) })
+	letGo(t, b, root)
+	return killed
+}
+
+func TestATreeOutlivesASIGCONTAndAKilledCRIU(t *testing.T) {
+	t.Parallel()
+	root, _ := sleepers(t, "-DHARDY")
+	cacheKernel(t)
+	for n, killed := 0, true; killed; n += 2 * *killStride {
+		killed = continueAndKill(t, root, n)
+		if now := stateOf(root); strings.HasPrefix(now, notAsleep) {
+			t.Fatalf("after a kill at call %d %s", n, now)
+		}
+	}
+}
+
+func TestASIGCONTAndAKilledCRIUEndNoSleep(t *testing.T) {
+	t.Parallel()
+	root, _ := sleepers(t)
+	cacheKernel(t)
+	var symptom error
+	for n, killed := 0, true; killed && symptom == nil; n += *killStride {
+		if killed = continueAndKill(t, root, n); strings.HasPrefix(stateOf(root), notAsleep) {
+			symptom = fmt.Errorf("a thread woke after a kill at call %d", n)
+		}
+	}
+	known.Fails(t, "killed-dump-can-still-disturb-a-task", symptom)
+}
+
+func TestAKilledCRIULeavesNoProcess(t *testing.T) {
+	t.Parallel()
+	root, _ := sleepers(t)
+	cacheKernel(t)
+	ours, theirs, err := os.Pipe()
+	must(0, err)
+	dumpUntil(t, root, 0, func() {}, theirs)
+	must(0, errors.Join(theirs.Close(), ours.SetReadDeadline(time.Now().Add(time.Minute))))
+	if _, err := io.ReadAll(ours); errors.Join(err, ours.Close()) != nil {
+		t.Error("one still has its descriptors:", err)
 	}
 }

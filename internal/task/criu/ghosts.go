@@ -93,25 +93,25 @@ func (g ghost) onMachine(tree Tree, name []byte) string {
 }
 
 // withGhosts runs a restore. It removes the names that a failed one has left, and gives the task's directories back their times.
-func withGhosts(tree *Tree, all []ghost, restore func() error) error {
+func withGhosts(tree *Tree, all []ghost, notes string, restore func() error) error {
 	var copied []ghost
+	var names []ghostNames
 	for _, g := range all {
 		var dir unix.Stat_t
-		if path := g.onMachine(*tree, g.Made); path == "" || unix.Stat(filepath.Dir(path), &dir) != nil || dir.Mtim == g.Changed {
+		path := g.onMachine(*tree, g.Made)
+		if path != "" {
+			names = append(names, ghostNames{[]byte(path), []byte(g.onMachine(*tree, g.Linked))})
+		}
+		if path == "" || unix.Stat(filepath.Dir(path), &dir) != nil || dir.Mtim == g.Changed {
 			copied = append(copied, g)
 		}
 	}
-	if err := restore(); err != nil {
-		for _, g := range all {
-			made := g.onMachine(*tree, g.Made)
-			for _, linked := range []string{g.onMachine(*tree, g.Linked), g.onMachine(*tree, g.Linked) + ".cr_link"} {
-				if sameFile(linked, made) {
-					err = errors.Join(err, os.Remove(linked))
-				}
-			}
-			_ = os.Remove(made) // unless CRIU has
-		}
+	forget, err := noteGhosts(notes, names)
+	defer forget()
+	if err != nil {
 		return err
+	} else if err := restore(); err != nil {
+		return errors.Join(err, removeGhosts(names))
 	}
 	for _, g := range copied {
 		root, _ := openRoot(tree.viewer()) // or openIn fails

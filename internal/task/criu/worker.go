@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ type worker struct {
 	pid    int
 	socket io.ReadWriteCloser
 	wait   func() // for its end
+	// endHelpers ends the children of a dump that has died. One would sleep for 1,000 s, with all its descriptors.
+	endHelpers func()
 }
 
 // These notices come while a dump holds every thread: before it has looked at them, and once the images are whole.
@@ -45,7 +48,7 @@ func startWorker(inherited []*os.File) (*worker, error) {
 	}
 	defer func() { _ = theirs.Close() }()
 	cmd := criuCommand(context.Background(), "swrk", strconv.Itoa(firstInherited+len(inherited)))
-	cmd.ExtraFiles = append(inherited, theirs)
+	cmd.ExtraFiles, cmd.SysProcAttr = append(inherited, theirs), &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start CRIU: %w", err), ours.Close())
 	}
@@ -53,6 +56,9 @@ func startWorker(inherited []*os.File) (*worker, error) {
 	w := &worker{pid: cmd.Process.Pid, socket: lineTo{ours, process}, wait: func() {
 		_ = cmd.Wait() // whose exit code says nothing more, and the supervisor may have collected it
 		process.close()
+	}, endHelpers: func() {
+		const toGroup = 4                                                            // PIDFD_SIGNAL_PROCESS_GROUP
+		_ = unix.PidfdSendSignal(int(process.file.Fd()), unix.SIGKILL, nil, toGroup) // or it has none
 	}}
 	if err != nil {
 		w.end()
@@ -84,6 +90,8 @@ func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 	options.NotifyScripts, options.LogFile, options.LogLevel = new(true), new(logName), logLevel()
 	if kind == rpc.CriuReqType_DUMP { // whose death costs the move
 		_ = os.WriteFile(procPath(w.pid, "oom_score_adj"), []byte("-1000"), 0) // that needs CAP_SYS_RESOURCE
+	} else {
+		w.endHelpers = nil
 	}
 	stamp.At("criu: asked")
 	return send(w.socket, &rpc.CriuReq{Type: &kind, Opts: options})
@@ -96,6 +104,9 @@ func (w *worker) finish(log string, notice func(n *rpc.CriuNotify, reply *rpc.Cr
 		var answer rpc.CriuResp
 		switch err := receive(w.socket, &answer); {
 		case err != nil:
+			if w.endHelpers != nil && errors.Is(err, io.EOF) {
+				w.endHelpers()
+			}
 			return cmp.Or(refusal, explain(fmt.Errorf("hear from CRIU: %w", err), log))
 		case !answer.GetSuccess():
 			return cmp.Or(refusal, explain(fmt.Errorf("CRIU has failed: %s", answer.GetCrErrmsg()), log))

@@ -30,8 +30,14 @@ func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
 			return task, err
 		}))
 	}
-	return criu.NewPipeline(filepath.Join(scratch, "images"), w, carriers...)
+	p := criu.NewPipeline(filepath.Join(scratch, "images"), w, carriers...)
+	if ledgers, err := os.Readlink(ledgersLink(s.Task.Dir)); err == nil { // or nothing can arrive
+		p.GhostNotes = ghostNotes(ledgers)
+	}
+	return p
 }
+
+func ghostNotes(ledgers string) string { return ledgers + "-ghosts" }
 
 // recordFiles is for a program that can move. It must run while /proc is still the machine's.
 func (s *supervisor) recordFiles() (err error) {
@@ -68,7 +74,7 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(files.Sweep(ledgers), files.Forget(ledgers)); err != nil {
+	if err := errors.Join(criu.SweepGhosts(ghostNotes(ledgers)), files.Sweep(ledgers), files.Forget(ledgers)); err != nil {
 		m.logger.Error("cannot clear up the files of earlier moves", "err", err)
 	}
 	fresh := fmt.Sprint(ledgersLink(dir), ".", os.Getpid())
@@ -91,6 +97,9 @@ func SayMoved(t mover.Task, stderr io.Writer) {
 // recoverFiles ends an arrival whose supervisor has died.
 func (m *Mover) recoverFiles(t mover.Task) {
 	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived
+		if err := criu.SweepGhosts(ghostNotes(filepath.Dir(string(ledger)))); err != nil {
+			m.logger.Error("cannot clear up after a restore", "task", t.ID, "err", err)
+		}
 		if err = ledger.Recover(t.Fate == mover.Abandoned); err == nil && t.Fate == mover.Deleted {
 			err = ledger.Drop()
 		}

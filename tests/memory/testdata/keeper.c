@@ -522,6 +522,24 @@ static int ended_client(void) {
 	return names(served, 0, 1234) && names(client, getpid(), 0);
 }
 
+static int file_event(void) {
+	char event[256];
+	int watches = inotify_init1(IN_NONBLOCK);
+	if (mkdir("/run/d", 0700) || inotify_add_watch(watches, "/run/d", IN_CREATE) < 0) abort();
+	await_move();
+	return read(watches, event, sizeof event) > 0;
+}
+
+static int ended_maker(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0), maker;
+	if (bind(listener, (void *)&at, 9) || listen(listener, 1)) abort();
+	if (!(maker = fork())) _exit(connect(client, (void *)&at, 9));
+	int served = accept(listener, 0, 0);
+	wait(0), await_move();
+	return names(served, maker, 0);
+}
+
 // The rest cannot be carried.
 
 static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
@@ -626,6 +644,8 @@ int main(int count, char **words) {
 	HABIT(named_semaphore);
 	HABIT(waiting_client);
 	HABIT(ended_client);
+	HABIT(file_event);
+	HABIT(ended_maker);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);

@@ -1,4 +1,5 @@
 // Two processes with all that a dump changes for a while. Each thread sleeps, and ends its process if it ever wakes.
+// With HARDY it sleeps on instead, and its filter kills nothing.
 #define _GNU_SOURCE
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -12,6 +13,10 @@
 #include <time.h>
 #include <unistd.h>
 
+#ifndef HARDY
+#define HARDY 0
+#endif
+
 static void *sleeper(void *blocked) {
 	sigset_t mask;
 	sigemptyset(&mask);
@@ -19,7 +24,7 @@ static void *sleeper(void *blocked) {
 	pthread_sigmask(SIG_SETMASK, &mask, 0);
 	__asm__ volatile("movq %0, %%xmm0; movq %0, %%xmm15" : : "r"(blocked) : "xmm0", "xmm15");
 	prctl(PR_SET_NAME, "sleeper");
-	nanosleep(&(struct timespec){3600}, 0);
+	while (nanosleep(&(struct timespec){3600}, 0) && HARDY) {}
 	_exit(1);
 }
 
@@ -46,7 +51,7 @@ int main(void) {
 	struct sock_filter rules[] = {
 		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
 		BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_getitimer, 0, 1),
-		BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+		BPF_STMT(BPF_RET, HARDY ? SECCOMP_RET_ERRNO | 1 : SECCOMP_RET_KILL_PROCESS),
 		BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
 	};
 	pthread_t thread;

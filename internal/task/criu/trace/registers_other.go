@@ -44,6 +44,9 @@ func SaveThreads([]int) ([]Context, error) { return nil, nil }
 // RestoreThreads has nothing to restore.
 func RestoreThreads([]Context) ([]int, error) { return nil, nil }
 
+// RescueThreads has none to rescue.
+func RescueThreads([]Context) ([]int, error) { return nil, nil }
+
 // SaveAreas saves nothing.
 func (*Saved) SaveAreas() error { return nil }
 
@@ -54,7 +57,10 @@ func (*Saved) Arm(func(Action) error) error { return nil }
 func (*Saved) Disarm(Action) error { return nil }
 
 // Clean removes nothing.
-func (*Saved) Clean(_, _ []int) error { return nil }
+func (*Saved) Clean([]int, bool, bool) error { return nil }
+
+// IsArmed is never so.
+func (*Saved) IsArmed() (bool, error) { return false, nil }
 
 // VisitKeepingVectors needs x86-64.
 func VisitKeepingVectors(int, func(Guest) error) error { return ErrUnfit }

@@ -23,6 +23,9 @@ type Saved struct {
 	// Code is the start of the first executable area, where CRIU puts its system calls.
 	CodeAt uint64
 	Code   []byte
+	// Spun is what the handler of SIGTRAP covers, just below the place for detours.
+	SpinAt uint64
+	Spun   []byte
 	// Protections would close the areas again that CRIU makes readable.
 	Protections []Call
 

@@ -113,6 +113,9 @@ func (s *Saved) SaveAreas() error {
 				s.CodeAt = uint64(a.StartAddr)
 			}
 		}
+		if a.Pathname == "[vdso]" {
+			s.SpinAt, s.Spun = uint64(a.EndAddr)-longestCode-uint64(len(spinCode)), make([]byte, len(spinCode))
+		}
 		if !a.Perms.Read && a.Pathname != "[vsyscall]" && a.Pathname != "[uprobes]" {
 			s.Protections = append(s.Protections, NewCall(unix.SYS_MPROTECT, uint64(a.StartAddr), uint64(a.EndAddr-a.StartAddr), protection))
 		}
@@ -123,7 +126,8 @@ func (s *Saved) SaveAreas() error {
 	}
 	s.Code = make([]byte, criusCallSize)
 	_, err = mem.ReadAt(s.Code, int64(s.CodeAt))
-	return errors.Join(err, mem.Close())
+	_, unread := mem.ReadAt(s.Spun, int64(s.SpinAt))
+	return errors.Join(err, unread, mem.Close())
 }
 
 // CRIU blocks a thread's signals before it changes anything else, and unblocks them last. So do we. No program has
@@ -158,6 +162,8 @@ func SetTrap(g Guest, a Action) error {
 	return err
 }
 
+var spinCode = [2]byte{0xeb, 0xfe} // jmp to itself
+
 // nowhere is an address that no program maps. As a restorer, it marks our actions.
 const nowhere = 0xca7
 
@@ -167,8 +173,8 @@ func ourAction(handler uint64) Action {
 }
 
 // Arm unblocks the tripwire, and gives the process a handler for SIGTRAP, with which CRIU's code ends. One that CRIU had not
-// collected at its death would otherwise kill the process. The handler never runs, since its thread stops first. note is given
-// the old action beforehand.
+// collected at its death would otherwise kill the process. Its thread stops first, unless somebody has sent SIGCONT. The handler
+// then spins until the thread is restored. note is given the old action beforehand.
 func (s *Saved) Arm(note func(Action) error) error {
 	return s.calling(func(g *guest) error {
 		old, err := g.trap()
@@ -182,8 +188,21 @@ func (s *Saved) Arm(note func(Action) error) error {
 		}
 		s.MayUseTiles = MayUseTiles(g)
 		g.mask &^= s.Unblocked
-		return SetTrap(g, ourAction(nowhere))
+		if err := access(unix.PtracePokeData, s.PID, uintptr(s.SpinAt), spinCode[:]); err != nil {
+			return err
+		}
+		return SetTrap(g, ourAction(s.SpinAt))
 	})
+}
+
+// IsArmed reports whether the process still has Arm's handler, and so runs the same program.
+func (s *Saved) IsArmed() (is bool, err error) {
+	err = s.calling(func(g *guest) error {
+		now, err := g.trap()
+		is = now.Restorer == nowhere
+		return err
+	})
+	return is, err
 }
 
 // Disarm undoes Arm. It leaves an action that the process has set since.
@@ -193,7 +212,7 @@ func (s *Saved) Disarm(old Action) error {
 		if now, err := g.trap(); err != nil || now.Restorer != nowhere {
 			return err
 		}
-		return SetTrap(g, old)
+		return errors.Join(SetTrap(g, old), access(unix.PtracePokeData, s.PID, uintptr(s.SpinAt), s.Spun))
 	})
 }
 
@@ -217,6 +236,25 @@ func RestoreThreads(all []Context) (diverted []int, err error) {
 	return diverted, err
 }
 
+// RescueThreads is RestoreThreads for a process that has run since. Only a thread that is still in CRIU's code has not.
+func RescueThreads(all []Context) (diverted []int, err error) {
+	for _, c := range all {
+		caught := false
+		unseen := eachStopped([]int{c.Thread}, func(d *detour) error {
+			caught = d.mask == criusMask
+			return nil
+		})
+		if caught {
+			_, unseen = RestoreThreads([]Context{c})
+			diverted = append(diverted, c.Thread)
+		}
+		if !isEnding(c.Thread) {
+			err = errors.Join(err, unseen)
+		}
+	}
+	return diverted, err
+}
+
 // cutShort reports whether CRIU has only made a timed wait fail.
 func cutShort(now, before unix.PtraceRegs) bool {
 	failed := -now.Rax == uint64(unix.EINTR) && -before.Rax == restartBlock
@@ -227,8 +265,8 @@ func cutShort(now, before unix.PtraceRegs) bool {
 const criusCode = "/memfd:CRIUMFD"
 
 // Clean follows RestoreThreads, and removes all else that CRIU may have left. Its descriptors have numbers among free.
-func (s *Saved) Clean(free, diverted []int) error {
-	serving := slices.Contains(diverted, s.PID) // the first thread, which alone opens files and areas for CRIU
+// serving says that any such, and any area that has become readable, is CRIU's doing. diverted says that a thread was in its code.
+func (s *Saved) Clean(free []int, serving, diverted bool) error {
 	areas, err := areasOf(s.PID)
 	if err != nil {
 		return err
@@ -261,7 +299,7 @@ func (s *Saved) Clean(free, diverted []int) error {
 				return err
 			}
 		}
-		if len(diverted) > 0 {
+		if diverted {
 			return SetTrap(g, ourAction(Ignore)) // which drops any that waits
 		}
 		return nil

@@ -1,0 +1,74 @@
+package criu
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// ghostNames are a ghost's paths on the machine. They are noted before a restore, whose supervisor may die.
+type ghostNames struct{ Made, Linked []byte }
+
+func removeGhosts(all []ghostNames) (err error) {
+	for _, g := range all {
+		for _, name := range []string{string(g.Linked), string(g.Linked) + ".cr_link", string(g.Made)} {
+			if sameFile(name, string(g.Made)) { // or CRIU has removed it
+				err = errors.Join(err, os.Remove(name))
+			}
+		}
+	}
+	return err
+}
+
+// noteGhosts keeps a locked note in a directory, until forget is called. That must follow even a failure.
+func noteGhosts(dir string, all []ghostNames) (forget func(), _ error) {
+	if dir == "" || all == nil {
+		return func() {}, nil
+	}
+	unmade := os.MkdirAll(dir, 0o700)
+	note, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return func() {}, cmp.Or(unmade, err)
+	}
+	forget = func() { _, _ = os.Remove(note.Name()), note.Close() } // or a sweep does
+	return forget, cmp.Or(unix.Flock(int(note.Fd()), unix.LOCK_EX), json.NewEncoder(note).Encode(all), note.Sync())
+}
+
+// SweepGhosts removes the files that restores had made when their supervisors died. It takes their [Pipeline.GhostNotes].
+func SweepGhosts(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if failure := sweepNote(filepath.Join(dir, e.Name())); !gone(failure) {
+			err = errors.Join(err, failure)
+		}
+	}
+	if gone(err) {
+		return nil
+	}
+	return err
+}
+
+func sweepNote(path string) error {
+	note, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = note.Close() }()
+	if info, err := note.Stat(); err != nil || info.Size() == 0 { // it may be about to be locked
+		return err
+	} else if err := unix.Flock(int(note.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("flock", err)
+	}
+	var all []ghostNames
+	_ = json.NewDecoder(note).Decode(&all) // or it was cut short, and nothing was made
+	if err := removeGhosts(all); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}

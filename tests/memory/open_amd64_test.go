@@ -1,0 +1,51 @@
+package memory
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+
+	"perch.example/perch/mover"
+	"perch.example/perch/tests/known"
+)
+
+func (r *rig) expectLost(bug string) {
+	r.Helper()
+	if err := r.tryMove(new(move)); err != nil {
+		r.Fatal(err)
+	}
+	var symptom error
+	if r.signal(r.processes()[0], syscall.SIGUSR1); r.awaitName("kept", "lost") == "lost" {
+		symptom = errors.New("the program has lost it")
+	}
+	known.Fails(r, bug, symptom)
+}
+
+// A lateSource calls between after its dump, and before the target has any of that.
+type lateSource struct {
+	mover.Mover
+	between func() error
+}
+
+func (s lateSource) Checkpoint(ctx context.Context, t mover.Task, to io.Writer) error {
+	var state bytes.Buffer
+	if err := errors.Join(s.Mover.Checkpoint(ctx, t, &state), s.between()); err != nil {
+		return err
+	}
+	_, err := state.WriteTo(to)
+	return err
+}
+
+func TestAWatchHearsOfTheFreezesChanges(t *testing.T) {
+	r := newKeeper(t, "file_event")
+	r.Mover = lateSource{r.Mover, func() error { return os.Mkdir(r.run+"/d/new", 0o700) }}
+	r.expectLost("move-hides-the-freezes-file-events")
+}
+
+func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
+	newKeeper(t, "ended_maker").expectLost("unix-peer-that-has-ended-becomes-another")
+}
