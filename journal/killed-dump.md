@@ -28,7 +28,7 @@ The stop alone was not enough. A test kills CRIU before each of the 360 calls by
 
 | What still killed or changed the task | Cure |
 |---|---|
-| A trap that CRIU had not collected is delivered before the stop. | Each process gets a handler for `SIGTRAP`, which never runs. The images get the old action. |
+| A trap that CRIU had not collected is delivered before the stop. | Each process gets a handler for `SIGTRAP`, which runs only after a `SIGCONT` from outside. The images get the old action. |
 | At call 147 a sleep ended early. We blamed the test's seccomp filter, wrongly. A dying process closes its files before it stops tracing, and in between CRIU's code had returned to the program. | A `SIGTTIN` is left waiting for the first thread. The return unblocks it, and a traced thread stops at any signal. `SIGCONT` discards it. |
 
 For the second we also considered parking the thread at a trap, which an outsider's `SIGCONT` would have made fatal, and a process that shares CRIU's descriptors, which could die with it.
@@ -58,7 +58,7 @@ Reading the registers by BPF would save up to 20 ms, but kernels keep the vector
 ## What is left
 
 - A program's supervisor is process 1 of its namespace, so killing that ends the program, in a dump or out of one.
-- A `SIGCONT` from outside lifts the brake. The move then aborts, but if CRIU is killed as well the task can die.
+- A `SIGCONT` from outside lifts the brake. If CRIU is killed as well, the task [survives but may be disturbed](bugs/sigcont-and-a-killed-dump.md). That entry stands for the next two as well.
 - By reading, a seccomp filter that kills for one of CRIU's calls can do so if CRIU dies between that call's entry and the filter. The runtimes' filters return errors instead.
 - A process that handles all of `SIGTSTP`, `SIGTTIN` and `SIGTTOU` gets no waiting signal. Its first thread may run for an instant with its sockets in repair mode.
 - Only 64-bit programs on x86-64 are mended.

@@ -13,8 +13,9 @@
 | `forgets-a-timers-overruns` | The waiting signal gets its count, and a timer that came due in the freeze is armed in the past. |
 | `repeats-an-edge-and-a-watchs-number` | The target collects the events of sockets, pipes and eventfds that were ready and yet not on the source's ready list. inotify's counter is in the inventory. |
 | `changes-a-childs-exit-signal` | The signal is refused. The ignored `SIGTRAP` is in the inventory: we had thought that the brake kept it, but the restore loses it too. |
-| `drops-a-raw-sockets-packets`, `drops-a-reuseport-filter`, `drops-a-dnotify-watch`, `changes-a-threads-directory`, `lifts-a-programs-traps` | Refused. `RDTSC` and `CPUID` are asked of each process's first thread only. |
-| `makes-a-unix-peer-root` | **Only in part.** A connection that was accepted from another user is refused. Any other still names root afterwards, since refusing those would stop every program that is not root's and has a socket pair. `criu-move-changes-a-socket-pairs-peer` shows that. |
+| `drops-a-raw-sockets-packets`, `drops-a-dnotify-watch`, `changes-a-threads-directory`, `lifts-a-programs-traps` | Refused. `RDTSC` and `CPUID` are asked of each process's first thread only. |
+| `makes-a-unix-peer-root` | [The connection is made again](move-changes-a-unix-peer.md). |
+| `drops-a-reuseport-filter` | [Carried if it is classic BPF](move-drops-small-state.md), and otherwise refused. |
 
 **Tests.** `TestStateIsCarried`, `TestWhatCannotBeCarriedIsRefusedUnharmed`, the scripts, and `holds-edge-triggered-server-never-stalls`.
 

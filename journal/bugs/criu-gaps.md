@@ -9,7 +9,7 @@
 | Memory settings were lost before Linux 6.1 | The check used iterators that need 6.1, and passed without them. | Threads' settings come from the older iterator, and areas' from `/proc` if need be. So nothing had to be refused for being unknown. |
 | `mlock` over a guard page aborted the restore | CRIU locks first, and Linux puts no guard in a locked area. | The restored process unlocks, guards and locks again. |
 | A deleted file of 5 MiB aborted a container's dump | Only programs were given our limit of 256 MiB. | Both are, and a dry run names a larger one. |
-| A semaphore from `sem_open` aborted the dump | glibc maps it by a temporary name, links it and removes that name. CRIU's cure is a further link, made after the files have been sent. | A dry run names it. Once it has no name it is carried. |
+| A semaphore from `sem_open` aborted the dump | glibc maps it by a temporary name, links it and removes that name. CRIU's cure is a further link, made after the files have been sent. | [It is mapped again by its name](named-semaphore-stops-a-move.md). |
 | A restored connection read `SO_REUSEPORT` as set | CRIU sets it to bind the connection, and does not put it back. | Its value is always carried. |
 | A container's masked files showed the host's `/dev/null` | runc names them to CRIU as mounts from outside. | They are dumped as parts of the container's own `/dev`. |
 

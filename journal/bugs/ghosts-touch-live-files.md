@@ -18,4 +18,4 @@ Having the supervisor make each file with `O_TMPFILE` was rejected on paper: a c
 
 **Tests.** `TestFilesThatCRIUMakesAnewAreAsTheyWere` (`ghosts`), and the scripts.
 
-**Cost.** A task with a deleted file has one more image rewritten in its freeze. A target that crashes in mid-restore still leaves its ghost.
+**Cost.** A task with a deleted file has one more image rewritten in its freeze. [A crash in mid-restore](crashed-target-leaves-a-ghost.md) needed more.

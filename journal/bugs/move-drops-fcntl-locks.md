@@ -16,3 +16,4 @@ The restored process now maps that file again, through a descriptor that has the
 
 **Cost.** One read of `fdinfo` for each open file, after the dump. A worker with an exclusive lock on a shared volume used to move without it, and now stays until it lets go.
 So does a JVM whose hosts share `/tmp` (`jvm-cannot-move-where-tmp-is-shared`, which is open). The source must keep its lock until the commit, and nothing hands a lock over after that.
+No handover without a gap is to be had. The lock belongs to an open file that no descriptor leads to, so it can be neither passed on nor made shared. A waiter in `flock` gets no place in a queue: all are woken, and race.

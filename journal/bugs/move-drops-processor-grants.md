@@ -10,4 +10,4 @@ Nor does CRIU ask again for the permission to use AMX, or keep the tiles.
 **Tests.** `TestTheSameProtectionKeysAreAllocated` runs against a model of the calls, and `TestTilesInUseAreNoticed` on made-up registers.
 `TestStateIsCarried` (`protection_keys`, `tile_permission`) skips here. Run it and `holds-node-fetches-after-a-move` where `/proc/cpuinfo` has `pku` and `amx_tile`.
 
-**Cost.** Not measured. Before Linux 6.1, a process with a protection key is refused in the freeze.
+**Cost.** Not measured.

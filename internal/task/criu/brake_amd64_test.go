@@ -224,9 +224,11 @@ func continueAndKill(t *testing.T, root, n int) (killed bool) {
 
 func TestATreeOutlivesASIGCONTAndAKilledCRIU(t *testing.T) {
 	t.Parallel()
-	root, _ := sleepers(t, "-DHARDY")
-	cacheKernel(t)
-	for n, killed := 0, true; killed; n += 2 * *killStride {
+	for n, killed := 0, true; killed; n += 2**killStride - 1 {
+		root, _ := sleepers(t, "-DHARDY")
+		if n == 0 {
+			cacheKernel(t)
+		}
 		killed = continueAndKill(t, root, n)
 		if now := stateOf(root); strings.HasPrefix(now, notAsleep) {
 			t.Fatalf("after a kill at call %d %s", n, now)

@@ -1,0 +1,17 @@
+# `SO_PEERCRED` named root after a move
+
+**Found by** an independent test of memory (`criu-move-makes-a-unix-peer-root`, and then `criu-move-changes-a-socket-pairs-peer`).
+
+**Cause.** Linux notes who calls `socketpair`, `connect` or `listen`. CRIU makes those calls as root, in any process that has the socket, and no call changes a connection's note.
+
+**Fix.** The source sends whom each socket names. Where the copy names another, the connection is made again by the stopped process itself, which takes that user for the call if it may.
+Its data, options, shutdown, `O_ASYNC` and epoll watches go over to the new ends. A listener only listens again. If the process has ended or cannot take the user, a thread of the supervisor's does.
+The refusal of a connection from another user is gone.
+
+**What failed.** At first the supervisor's thread stood in whenever the process had another user by now, and the first script showed the wrong process. A connection that had not been accepted looked like one whose other end was closed; a reading found that.
+
+**Tests.** `TestStateIsCarried` (`socket_pairs`, `unix_clients`, `ended_client`, and the guard `waiting_client`), and both scripts. Tasks that are not root's cannot move on the test machine, so only changes of the effective user were run.
+
+**Cost.** A visit to each holder of such a connection, in the freeze. A target of 0.5 ignores the new field, and names root as before. Another user's connection that has yet to be accepted ends the freeze.
+
+**What is left.** The note holds a process, and not its number, so one that has ended cannot be named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.

@@ -1,0 +1,29 @@
+# What a move cannot yet hide from a program
+
+**Found by** the independent tests of memory and runtimes, and in the manual's caveats.
+
+## Waits without a timeout: fixed
+
+Linux ends `epoll_wait`, `sigwaitinfo`, `semop` and `io_getevents` with `EINTR` at any stop. Such a call is now given the result that has the kernel repeat it unless a handler runs.
+That is done as the rounds begin, and after a restore or an abort. `TestStateIsCarried/endless_waits` shows it.
+
+Setting that result before the dump would be simpler, but CRIU turns it into a plain repeat. A signal that came in the freeze would then not end the wait, and nginx relies on that.
+
+## Waits with a timeout: open
+
+`move-ends-a-timed-wait`. The deadline is on the kernel's stack, and gone once the thread stops. A repeat with the whole timeout would make an event loop's timers late, where `EINTR` does not.
+A shorter one must be in a register that the call is to leave unchanged, so the thread would need code of ours to return through, which no unwinder knows. Neither was built.
+
+## The freeze's file events: open
+
+`move-hides-the-freezes-file-events`, shown by `TestAWatchHearsOfTheFreezesChanges`. The source's watch is last checked after the dump, and the target's exists only from the restore. A restore that makes files drops its own events too, and any real one among them.
+Nothing can put an event in a queue but a change to the file. A cure needs the source to look again after the restore, for which a move has no step.
+
+## Start time and CPU time: no fix
+
+`move-changes-the-start-time-of-a-process`, and what is left of `move-still-disturbs-a-program`.
+
+`copy_process` in `kernel/fork.c` sets `start_boottime` to the present, and an `exec` only copies it between threads. `fs/proc/array.c` shows it plus the boot-time offset of the reader's time namespace, and `CLOCK_BOOTTIME` is the present plus that same offset.
+So their difference is the copy's true age, whatever the offset. An offset that kept the start time would put the clock back by the process's whole life, and could suit only one process of a tree.
+
+CPU time is a sum that only the scheduler adds to, and `clock_settime` refuses its clocks. The copy would have to spend it again.
