@@ -90,7 +90,7 @@ func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 	tree := python(t, withDatabase+"print()\nwhile not os.path.exists('enough'): os.stat('db')")
 	tree.findDatabases()
 	b := new(brake)
-	for must(0, b.stop(tree.Root)); ; must(0, b.stop(tree.Root)) {
+	for must(b.stop(tree.Root)); ; must(b.stop(tree.Root)) {
 		if err := tree.databases.update(tree, true); errors.Is(err, sqlite.ErrBusy) {
 			break
 		} else if err != nil {
