@@ -32,8 +32,8 @@
 //     waiting hands over. This needs the disk back.
 //   - It starts at another address than its id has: It draws a fresh id, and is then like one that rebooted there.
 //   - Its machine was reverted with its memory: It draws a fresh id once the others show that they have heard more
-//     from it. If it has made a majority with a replica that lagged, the store stops serving when one that has the lost
-//     commits is heard. This needs one side's data directories emptied.
+//     from it, or that its uptime has lost over a second. If that does not show and it makes a majority with a replica
+//     that lagged, the store stops serving when one that has the lost commits is heard. This needs one side's data directories emptied.
 //   - A log entry cannot be read, as after going back to an earlier release: That replica exits and names the entry.
 //     This needs a release that reads it.
 //   - A replica's state differs from a majority's: It stops serving and exits, and the others name it. This needs
@@ -58,7 +58,7 @@
 // # Directories
 //
 //   - The data directory holds log, snapshot-ID, probe. It must be on a disk that honours fsync.
-//   - The runtime directory holds mark. It must outlive the process, and never be copied or restored with the data;
+//   - The runtime directory holds mark and uptimes. It must outlive the process, and never be copied or restored with the data;
 //     /run suits.
 //
 // After each sync of the log, and before any vote or acknowledgement leaves, the replica writes the write's serial

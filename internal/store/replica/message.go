@@ -70,6 +70,7 @@ func readSize(in *packed.Reader) int64 { return int64(in.UpTo(math.MaxInt64 / 2)
 type raftMessage struct {
 	era uint64
 	*pb.Message
+	uptimes []uptime // as read from Message
 }
 
 func (m *raftMessage) append(b []byte) []byte {
@@ -87,8 +88,12 @@ func (m *raftMessage) append(b []byte) []byte {
 }
 
 func readRaft(in *packed.Reader) *raftMessage {
-	m := &raftMessage{in.Uint(), new(pb.Message)}
-	if err := proto.Unmarshal(in.Blob(), m.Message); err != nil {
+	m := &raftMessage{era: in.Uint(), Message: new(pb.Message)}
+	err := proto.Unmarshal(in.Blob(), m.Message)
+	if err == nil {
+		m.uptimes, err = uptimesIn(m.Message)
+	}
+	if err != nil {
 		in.Failf("%v", err)
 	}
 	switch m.GetType() {

@@ -18,7 +18,7 @@ var pinnedMessages = []struct {
 	message message
 	bytes   string
 }{
-	{&raftMessage{5, &pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(uint64(1)), From: new(uint64(2)), Term: new(uint64(3))}},
+	{&raftMessage{era: 5, Message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(uint64(1)), From: new(uint64(2)), Term: new(uint64(3))}},
 		"020105080808100118022003"},
 	{&report{run: 1, serial: 2, id: 3, phase: stopped, role: RoleLearner, term: 4, era: 5, lastTerm: 6, lastIndex: 7, applied: 8, appliedTerm: 16, eras: []uint64{17}, digest: 9,
 		revision: 10, promise: 11, founder: 12, witness: 13, plan: plan{14, 15, someRoster}, roster: someRoster, suspect: true, waiting: "why",
@@ -52,7 +52,7 @@ func TestMessageBytesArePinned(t *testing.T) {
 func TestMalformedMessagesAreCounted(t *testing.T) {
 	w, leader, followers := runningWorld(t, 3)
 	proposal := &pb.Message{Type: pb.MsgProp.Enum(), To: new(leader.Core.saved.ID), From: new(uint64(1)), Term: new(uint64(9))}
-	for _, b := range [][]byte{nil, {messageVersion, 99}, encodeMessage(&raftMessage{leader.base.Era, proposal})} {
+	for _, b := range [][]byte{nil, {messageVersion, 99}, encodeMessage(&raftMessage{era: leader.base.Era, Message: proposal})} {
 		leader.Receive(w.now, followers[0].address, b)
 	}
 	if s := leader.Status(); s.Malformed != 3 || s.Role != "leader" {

@@ -64,6 +64,10 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 		c.counters.Misdirected++
 		return
 	}
+	if lost := c.hearUptimes(m.uptimes); lost > uptimeSlack {
+		c.rejoinStopped(lost)
+		return
+	}
 	if p := c.peer(from); p != nil && p.verdict == forked {
 		return // Raft would look for a common entry for ever, or replace this log with a snapshot
 	} else if p != nil {
@@ -219,7 +223,8 @@ func (c *Core) probesHeavily(m *pb.Message) (probing bool) {
 
 func (c *Core) sendRaft(m *pb.Message) {
 	if to := c.addressOf(m.GetTo()); to != 0 && to != c.cfg.Self {
-		c.send(to, &raftMessage{c.base.Era, m})
+		c.tellUptimes(m)
+		c.send(to, &raftMessage{era: c.base.Era, Message: m})
 	}
 }
 

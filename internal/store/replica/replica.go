@@ -79,6 +79,9 @@ type CoreConfig struct {
 	Data, Runtime vfs.FS
 	// Boot names the machine's present boot; a mark from another proves nothing.
 	Boot string
+	// Uptime reads a clock that nothing sets, and that stands while the machine does. With none, a replica that lags
+	// cannot tell that another's machine was reverted.
+	Uptime func() time.Duration
 	// OnChange, if set, is called on the Core's thread whenever State changes.
 	OnChange func(now time.Time, s State)
 	// SnapshotBytes is the least growth of the log between snapshots; 0 means 16 MiB.

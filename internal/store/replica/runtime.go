@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
@@ -28,7 +30,7 @@ const (
 	maxBatch  = 1024 // calls between two Ticks
 )
 
-// Config configures Start. Boot, Rand and Peers have defaults.
+// Config configures Start. Boot, Uptime, Rand and Peers have defaults.
 type Config struct {
 	CoreConfig
 	Cluster *cluster.Cluster
@@ -63,6 +65,9 @@ func Start(cfg Config) (*Replica, error) {
 		}
 		cfg.Boot = string(bytes.TrimSpace(boot))
 	}
+	if cfg.Uptime == nil {
+		cfg.Uptime = machineUptime
+	}
 	if cfg.Rand == nil {
 		var seed [32]byte
 		_, _ = crand.Read(seed[:]) // documented never to fail
@@ -85,6 +90,13 @@ func Start(cfg Config) (*Replica, error) {
 	r.mesh = mesh.New(mesh.Config{Self: cfg.Self, Network: transport.Or(cfg.Network), TLS: tlsConfig,
 		MaxMessage: maxMessage, Bulk: isBulk, Receive: r.receive, Dialable: r.dialable, Logger: r.core.logger})
 	return r, nil
+}
+
+// machineUptime reads the clock that NTP does not slew.
+func machineUptime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &t) // every kernel has it
+	return time.Duration(t.Nano())
 }
 
 // Run starts the Core's thread, and returns.

@@ -52,6 +52,7 @@ type node struct {
 	address       addr.Locator
 	data, runtime *vfs.Mem
 	boots         int
+	crystal       *crystal // nil if it tells no uptime
 	clusterID     string
 	full, brimful bool          // see cramped
 	syncTime      time.Duration // added to each job
@@ -204,6 +205,9 @@ func (n *node) start() (err error) {
 			}
 			return a
 		}})).With("node", n.address)
+	}
+	if n.crystal != nil {
+		cfg.Uptime = n.uptime
 	}
 	if p.Core, err = NewCore(w.now, cfg, p); err == nil {
 		n.process = p

@@ -15,6 +15,7 @@
 //     and from version 2 the last changes of members, and the index of the latest. Then the state machine's
 //     bytes, and a CRC-32C of the whole file.
 //   - mark: One frame: boot id, member id, last serial synced, last serial issued.
+//   - uptimes: One frame, "perch uptimes": boot id, and the replica's note.
 //
 // A bad frame with no good one after it is a write that was cut off. Any other is damage. A log of over 16 KiB ends
 // in up to 256 KiB of zeros, so that most syncs leave its size alone.

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	markFile    = "mark"
-	newMarkFile = "mark.new"
-	markMagic   = "perch mark"
+	markFile  = "mark"
+	markMagic = "perch mark"
 )
 
 // A mark says how far the log has been written. It is never synced, because it
@@ -53,12 +52,17 @@ func parseMark(data []byte) (mark, bool) {
 
 // createMark replaces the mark in one step, and returns its file for updates.
 func createMark(dir vfs.FS, m mark) (vfs.File, error) {
-	f, err := dir.Create(newMarkFile)
+	return replaceUnsynced(dir, markFile, m.encode())
+}
+
+func replaceUnsynced(dir vfs.FS, name string, content []byte) (vfs.File, error) {
+	next := name + ".new"
+	f, err := dir.Create(next)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.WriteAt(m.encode(), 0); err == nil {
-		err = dir.Rename(newMarkFile, markFile)
+	if _, err = f.WriteAt(content, 0); err == nil {
+		err = dir.Rename(next, name)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
