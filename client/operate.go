@@ -37,13 +37,13 @@ func (c *Client) ChangeReplicas(ctx context.Context, change ReplicaChange) (memb
 	k := c.newWrite("")
 	k.harmless = true
 	err = k.run(ctx, func(ctx context.Context, r *replica) error {
-		request.Resume = k.inDoubt
+		request.Resume, request.Term = k.inDoubt, k.term
 		answer, err := changeReplicas.call(ctx, r, &request)
 		if err != nil {
 			return err
 		}
 		members, err = each(answer.Replicas, locatorFrom), resultError(answer.Result)
-		if !k.inDoubt || ReasonOf(err) != WrongState {
+		if !k.inDoubt || ReasonOf(err) != WrongState && ReasonOf(err) != StaleTerm {
 			return err
 		}
 		// The log remembers no request id for this call, so the members tell what became of the earlier attempt.
@@ -170,7 +170,12 @@ type ReconcileRequest struct {
 // nil once every host has rejoined. It holds only for the present leader, so repeat
 // it until then. It needs the admin role.
 func (c *Client) Reconcile(ctx context.Context, r ReconcileRequest) (*Census, error) {
-	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.Reconcile, &perchv1.ReconcileRequest{Ask: each(r.Ask, addr.Locator.String), TakeOver: r.TakeOver})
+	k := c.newRead()
+	k.term = c.term.Load()
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reconcile, &perchv1.ReconcileRequest{Ask: each(r.Ask, addr.Locator.String), TakeOver: r.TakeOver})
+	if answer.GetRefusal() != nil {
+		return nil, resultError(answer.Refusal)
+	}
 	return censusFrom(answer.GetCensus()), err
 }
 
@@ -187,7 +192,23 @@ type ReopenRequest struct {
 // Reopen lets a store that has lost history place tasks again, so repeat recent cordons
 // first. It returns how many tasks no host had claimed, which are now lost.
 func (c *Client) Reopen(ctx context.Context, r ReopenRequest) (lost int, err error) {
+	reopened, err := c.ReopenStore(ctx, r)
+	return reopened.Lost, err
+}
+
+// Reopened says what a reopening gave up.
+type Reopened struct {
+	Lost int
+	// Notice lists the peerings that were ended because no host remembered them, if any were.
+	Notice string
+}
+
+// ReopenStore is Reopen with the notice.
+func (c *Client) ReopenStore(ctx context.Context, r ReopenRequest) (Reopened, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{RequestId: k.requestID, LeaveSilent: r.LeaveSilent, LoseUnclaimed: r.LoseUnclaimed})
-	return int(answer.GetLost()), err
+	if err != nil {
+		return Reopened{}, err
+	}
+	return Reopened{int(answer.Lost), answer.Result.GetDetail()}, nil
 }

@@ -115,7 +115,10 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 // store that waits for proof starts again. If that is untrue, committed moves
 // are lost. It needs the admin role, and is tried once.
 func (c *Client) Vouch(ctx context.Context, replica addr.Locator) (ReplicaStatus, error) {
-	answer, err := direct(ctx, c, replica, perchv1.StoreServiceClient.Vouch, &perchv1.VouchRequest{})
+	answer, err := direct(ctx, c, replica, perchv1.StoreServiceClient.Vouch, &perchv1.VouchRequest{Term: c.term.Load()})
+	if answer.GetRefusal() != nil {
+		return ReplicaStatus{}, resultError(answer.Refusal)
+	}
 	return replicaStatusFrom(answer.GetReplica()), err
 }
 

@@ -27,7 +27,9 @@ type CreateJoinTokenRequest struct {
 	// The name that the machine will join under, which is that of its host.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the token lasts. Zero means an hour, and the most is 30 days.
-	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds uint32 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *CreateJoinTokenRequest) GetName() string {
 func (x *CreateJoinTokenRequest) GetSeconds() uint32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *CreateJoinTokenRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -719,10 +728,11 @@ var File_perch_v1_keys_proto protoreflect.FileDescriptor
 
 const file_perch_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x13perch/v1/keys.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"F\n" +
+	"\x13perch/v1/keys.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"Z\n" +
 	"\x16CreateJoinTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\aseconds\"Y\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"Y\n" +
 	"\x17CreateJoinTokenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\xa0\x01\n" +

@@ -274,7 +274,9 @@ type ReconcileRequest struct {
 	// Locators of hosts to await, beside those that the store finds by itself.
 	Ask []string `protobuf:"bytes,1,rep,name=ask,proto3" json:"ask,omitempty"`
 	// States that no other store has the fleet, or ever will again.
-	TakeOver      bool `protobuf:"varint,4,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	TakeOver bool `protobuf:"varint,4,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,10 +325,19 @@ func (x *ReconcileRequest) GetTakeOver() bool {
 	return false
 }
 
+func (x *ReconcileRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type ReconcileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset once every host has rejoined.
-	Census        *Census `protobuf:"bytes,1,opt,name=census,proto3" json:"census,omitempty"`
+	Census *Census `protobuf:"bytes,1,opt,name=census,proto3" json:"census,omitempty"`
+	// Set only if the term has ended, and nothing was done.
+	Refusal       *Result `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +375,13 @@ func (*ReconcileResponse) Descriptor() ([]byte, []int) {
 func (x *ReconcileResponse) GetCensus() *Census {
 	if x != nil {
 		return x.Census
+	}
+	return nil
+}
+
+func (x *ReconcileResponse) GetRefusal() *Result {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -575,8 +593,9 @@ func (x *ReopenRequest) GetTerm() uint64 {
 }
 
 type ReopenResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it committed, a detail lists the peerings that were ended because no host remembered them.
+	Result *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// The tasks that no host had claimed, which are now lost.
 	Lost          uint32 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -635,7 +654,9 @@ type ChangeReplicasRequest struct {
 	Remove string                 `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// An earlier attempt may have been taken. If the newcomer has been removed, this one is refused, so that it
 	// undoes no cancellation.
-	Resume        bool `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +710,13 @@ func (x *ChangeReplicasRequest) GetResume() bool {
 		return x.Resume
 	}
 	return false
+}
+
+func (x *ChangeReplicasRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type ChangeReplicasResponse struct {
@@ -880,12 +908,14 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x04R\x06digest\x12\x1e\n" +
 	"\n" +
 	"supersedes\x18\a \x01(\x04R\n" +
-	"supersedes\"l\n" +
+	"supersedes\"\x80\x01\n" +
 	"\x10ReconcileRequest\x12\x10\n" +
 	"\x03ask\x18\x01 \x03(\tR\x03ask\x12\x1b\n" +
-	"\ttake_over\x18\x04 \x01(\bR\btakeOverJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04R\agive_upR\x14accept_other_history\"=\n" +
+	"\ttake_over\x18\x04 \x01(\bR\btakeOver\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04termJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04R\agive_upR\x14accept_other_history\"i\n" +
 	"\x11ReconcileResponse\x12(\n" +
-	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xc3\x02\n" +
+	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\x12*\n" +
+	"\arefusal\x18\x02 \x01(\v2\x10.perch.v1.ResultR\arefusal\"\xc3\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06halted\x18\x01 \x01(\bR\x06halted\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12!\n" +
@@ -907,11 +937,12 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"N\n" +
 	"\x0eReopenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\rR\x04lost\"Y\n" +
+	"\x04lost\x18\x02 \x01(\rR\x04lost\"m\n" +
 	"\x15ChangeReplicasRequest\x12\x10\n" +
 	"\x03add\x18\x01 \x01(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\bR\x06resume\"^\n" +
+	"\x06resume\x18\x03 \x01(\bR\x06resume\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"^\n" +
 	"\x16ChangeReplicasResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"q\n" +
@@ -955,14 +986,15 @@ var file_perch_v1_operate_proto_goTypes = []any{
 }
 var file_perch_v1_operate_proto_depIdxs = []int32{
 	6,  // 0: perch.v1.ReconcileResponse.census:type_name -> perch.v1.Census
-	13, // 1: perch.v1.ReopenResponse.result:type_name -> perch.v1.Result
-	13, // 2: perch.v1.ChangeReplicasResponse.result:type_name -> perch.v1.Result
-	13, // 3: perch.v1.RetireHostsResponse.result:type_name -> perch.v1.Result
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	13, // 1: perch.v1.ReconcileResponse.refusal:type_name -> perch.v1.Result
+	13, // 2: perch.v1.ReopenResponse.result:type_name -> perch.v1.Result
+	13, // 3: perch.v1.ChangeReplicasResponse.result:type_name -> perch.v1.Result
+	13, // 4: perch.v1.RetireHostsResponse.result:type_name -> perch.v1.Result
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_operate_proto_init() }

@@ -763,7 +763,9 @@ func (x *RouterStatus) GetServing() bool {
 }
 
 type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,9 +800,18 @@ func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_perch_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *VouchRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type VouchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *ReplicaStatus         `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica *ReplicaStatus         `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Set only if the term has ended, and nothing was done.
+	Refusal       *Result `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +849,13 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 func (x *VouchResponse) GetReplica() *ReplicaStatus {
 	if x != nil {
 		return x.Replica
+	}
+	return nil
+}
+
+func (x *VouchResponse) GetRefusal() *Result {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -906,10 +924,12 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03lag\x18\x04 \x01(\x04R\x03lag\x12\x18\n" +
-	"\aserving\x18\x05 \x01(\bR\aserving\"\x0e\n" +
-	"\fVouchRequest\"B\n" +
+	"\aserving\x18\x05 \x01(\bR\aserving\"\"\n" +
+	"\fVouchRequest\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"n\n" +
 	"\rVouchResponse\x121\n" +
-	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica*\xc9\x01\n" +
+	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12*\n" +
+	"\arefusal\x18\x02 \x01(\v2\x10.perch.v1.ResultR\arefusal*\xc9\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13REPLICA_ROLE_LEADER\x10\x01\x12\x19\n" +
@@ -949,6 +969,7 @@ var file_perch_v1_status_proto_goTypes = []any{
 	(*Census)(nil),            // 12: perch.v1.Census
 	(*Versions)(nil),          // 13: perch.v1.Versions
 	(*DrainWait)(nil),         // 14: perch.v1.DrainWait
+	(*Result)(nil),            // 15: perch.v1.Result
 }
 var file_perch_v1_status_proto_depIdxs = []int32{
 	7,  // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
@@ -961,11 +982,12 @@ var file_perch_v1_status_proto_depIdxs = []int32{
 	14, // 7: perch.v1.BlockedDrain.wait:type_name -> perch.v1.DrainWait
 	0,  // 8: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
 	7,  // 9: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 10: perch.v1.VouchResponse.refusal:type_name -> perch.v1.Result
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_status_proto_init() }

@@ -2316,7 +2316,7 @@ type WatchEvent struct {
 	// events in a watch: its name when the event is sent.
 	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	// For a loss in a watch: Task.checkpoint_host when the event is sent. The checkpoint goes with the task's
-	// restart or deletion, or when that host registers again or is switched off.
+	// restart or deletion, or when that host registers again or is switched off. If it dies, the loss is sent again without it.
 	CheckpointHost string `protobuf:"bytes,9,opt,name=checkpoint_host,json=checkpointHost,proto3" json:"checkpoint_host,omitempty"`
 	// With `kind`: as Task.tenant.
 	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -25,7 +25,9 @@ const (
 type FinishUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version to rise to: 5 for 0.5. Zero means the leader's release.
-	To            uint32 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	To uint32 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
 func (x *FinishUpgradeRequest) GetTo() uint32 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *FinishUpgradeRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -268,9 +277,10 @@ var File_perch_v1_upgrade_proto protoreflect.FileDescriptor
 
 const file_perch_v1_upgrade_proto_rawDesc = "" +
 	"\n" +
-	"\x16perch/v1/upgrade.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"&\n" +
+	"\x16perch/v1/upgrade.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\":\n" +
 	"\x14FinishUpgradeRequest\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\rR\x02to\"q\n" +
+	"\x02to\x18\x01 \x01(\rR\x02to\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"q\n" +
 	"\x15FinishUpgradeResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12.\n" +
 	"\bversions\x18\x02 \x01(\v2\x12.perch.v1.VersionsR\bversions\"\x92\x01\n" +

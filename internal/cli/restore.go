@@ -99,14 +99,19 @@ func (a *app) storeReopenCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&request.LeaveSilent, "leave-silent", false, "go on without the hosts that have yet to rejoin; they keep their tasks")
 	cmd.Flags().BoolVar(&request.LoseUnclaimed, "lose-unclaimed", false, "state that the store lacks no host")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		lost, err := s.Reopen(ctx, request)
+		reopened, err := s.ReopenStore(ctx, request)
 		if err != nil {
 			return err
 		}
+		var notice string
+		if reopened.Notice != "" {
+			notice = "\nNote: " + reopened.Notice
+		}
 		return a.result(struct {
 			outcomeJSON
-			Lost int `json:"lost_tasks"`
-		}{committed, lost}, "The store is open, with %s to restart or delete.", count(lost, "lost task"))
+			Lost   int    `json:"lost_tasks"`
+			Notice string `json:"notice,omitempty"`
+		}{committed, reopened.Lost, reopened.Notice}, "The store is open, with %s to restart or delete.%s", count(reopened.Lost, "lost task"), notice)
 	})
 }
 

@@ -75,7 +75,10 @@ func (s service) drainCommand(ctx context.Context, req *perchv1.DrainRequest) (s
 	if err != nil {
 		return cmd, err
 	}
-	return cmd, cmp.Or(s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks), s.checkPlannedNames(ctx, cmd))
+	if err := s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks); err != nil {
+		return cmd, err
+	}
+	return cmd, s.checkPlannedNames(ctx, cmd)
 }
 
 // checkPlannedNames tells a mistyped name in a plan from that of a task which has just gone.
@@ -83,12 +86,26 @@ func (s service) checkPlannedNames(ctx context.Context, cmd state.Command) error
 	if len(cmd.Names()) == 0 {
 		return nil
 	}
-	return s.checkNew(ctx, cmd, func(m *state.Machine) error {
+	var refusal state.Outcome
+	unheard := s.checkNew(ctx, cmd, func(m *state.Machine) error {
 		if name := m.Unheard(cmd.Names()); name != "" {
-			return connect.NewError(connect.CodeNotFound, errors.New(state.NoSuchName(name).Detail))
+			refusal = state.NoSuchName(name)
+			return connect.NewError(connect.CodeNotFound, errors.New(refusal.Detail))
 		}
 		return nil
 	})
+	if connect.CodeOf(unheard) != connect.CodeNotFound {
+		return unheard
+	}
+	switch o, err := s.submit(ctx, cmd.Declined(refusal), nil); {
+	case err != nil:
+		return err
+	case o.Reason == state.NotFound:
+		return unheard
+	case o.Reason == state.Overloaded, o.Reason == state.NoMajority, o.Status == state.Unknown && o.Reason != state.Forgotten:
+		return connect.NewError(connect.CodeUnavailable, errors.New(o.Detail))
+	}
+	return nil // the store has another answer under its id, and repeats that
 }
 
 // startDrain begins a drain, or finds the one that the request began. It calls found on the log's thread if there is one.

@@ -28,8 +28,8 @@ const defaultTokenLife, maxTokenLife = time.Hour, 30 * 24 * time.Hour
 func stampNow() state.Stamp { return state.Stamp(max(time.Now().UnixMicro(), 0)) }
 
 // submitOnce is write for a request that has no id.
-func (s service) submitOnce(ctx context.Context, op state.Op, then func(*state.Machine, state.Outcome)) (state.Outcome, error) {
-	cmd, err := state.Origin{Caller: rpc.Caller(ctx)}.Command(state.KeyOf(rand.Text()), op)
+func (s service) submitOnce(ctx context.Context, term uint64, op state.Op, then func(*state.Machine, state.Outcome)) (state.Outcome, error) {
+	cmd, err := state.Origin{Caller: rpc.Caller(ctx), Term: term}.Command(state.KeyOf(rand.Text()), op)
 	if err != nil {
 		return state.Outcome{}, invalid(err)
 	}
@@ -37,13 +37,13 @@ func (s service) submitOnce(ctx context.Context, op state.Op, then func(*state.M
 }
 
 // issuer leaves it to the leader to say that replica.pem is too old.
-func (s service) issuer() (cluster.Issuer, *perchv1.Result, error) {
+func (s service) issuer() (cluster.Issuer, *state.Outcome, error) {
 	issuer, err := s.cfg.Cluster.Issuer()
 	switch {
 	case !s.view.Load().Leading:
 		return issuer, nil, s.notLeader()
 	case err != nil:
-		return issuer, result(state.Refusal(state.WrongState, "%v", err)), nil
+		return issuer, new(state.Refusal(state.WrongState, "%v", err)), nil
 	}
 	return issuer, nil, nil
 }
@@ -54,12 +54,14 @@ func (s service) CreateJoinToken(ctx context.Context, call *connect.Request[perc
 		return nil, invalid(errors.New("a token lasts at most 30 days"))
 	}
 	issuer, refusal, err := s.issuer()
-	if refusal != nil || err != nil {
-		return respond(&perchv1.CreateJoinTokenResponse{Result: refusal}, err)
+	if err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return respond(&perchv1.CreateJoinTokenResponse{Result: result(*refusal)}, nil)
 	}
 	member := cluster.Member{Name: call.Msg.Name}
 	var replicas []addr.Locator
-	o, err := s.submitOnce(ctx, &state.Invite{Name: member.Name, Now: stampNow()}, func(m *state.Machine, _ state.Outcome) {
+	o, err := s.submitOnce(ctx, call.Msg.Term, &state.Invite{Name: member.Name, Now: stampNow()}, func(m *state.Machine, _ state.Outcome) {
 		member.Stamp, replicas = m.Invited(member.Name), s.members()
 	})
 	res := &perchv1.CreateJoinTokenResponse{Result: result(o)}
@@ -91,11 +93,13 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 		}
 	}
 	issuer, refusal, err := s.issuer()
-	if refusal != nil || err != nil {
-		return respond(&perchv1.JoinResponse{Result: refusal}, err)
+	if err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return respond(&perchv1.JoinResponse{Result: result(*refusal)}, nil)
 	}
 	res := new(perchv1.JoinResponse)
-	o, err := s.submitOnce(ctx, op, func(m *state.Machine, _ state.Outcome) {
+	o, err := s.submitOnce(ctx, 0, op, func(m *state.Machine, _ state.Outcome) {
 		res.HostNameTaken = call.Msg.HostName != op.Name && m.Reserved(call.Msg.HostName)
 	})
 	if res.Result = result(o); err == nil && o.Status == state.Committed {
@@ -107,16 +111,24 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 
 func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.RevokeHostRequest]) (*connect.Response[perchv1.RevokeHostResponse], error) {
 	issuer, refusal, err := s.sharedIssuer(ctx)
-	if refusal != nil || err != nil {
-		return respond(&perchv1.RevokeHostResponse{Result: refusal}, err)
+	if err != nil {
+		return nil, err
 	}
-	op := &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Seed: issuer.Sum(), Now: stampNow(), Repeatable: s.clusterVersion() >= version.V6}
+	op := &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Now: stampNow(), Repeatable: s.clusterVersion() >= version.V6}
+	if refusal == nil {
+		op.Seed = issuer.Sum()
+	}
 	if !op.Repeatable { // a repeat would be taken for another request with the same id
 		call.Msg.RequestId = ""
 	}
-	res := new(perchv1.RevokeHostResponse)
-	res.Result, err = s.write(ctx, call.Msg, op, func(_ *state.Machine, o state.Outcome) { res.Lost, res.Moving = o.Count, o.Moving })
-	return respond(res, err)
+	cmd, err := command(ctx, call.Msg, op)
+	if err != nil {
+		return nil, err
+	} else if refusal != nil {
+		cmd = cmd.Declined(*refusal)
+	}
+	o, err := s.submit(ctx, cmd, nil)
+	return respond(&perchv1.RevokeHostResponse{Result: result(o), Lost: o.Count, Moving: o.Moving}, err)
 }
 
 func (s service) GetKeyRotation(ctx context.Context, _ *connect.Request[perchv1.GetKeyRotationRequest]) (*connect.Response[perchv1.GetKeyRotationResponse], error) {

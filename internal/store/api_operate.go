@@ -39,6 +39,10 @@ func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.Re
 	}
 	res := new(perchv1.ReconcileResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
+		if refusal, stale := s.core.Machine.KnownStale(call.Msg.Term); stale {
+			res.Refusal = result(refusal)
+			return nil
+		}
 		err := s.core.Reconcile(now, ask, call.Msg.TakeOver)
 		if c := s.census(); !c.GetServing() || c.Answered+c.SilentCount > 0 {
 			res.Census = c
@@ -90,6 +94,11 @@ func (s service) ChangeReplicas(ctx context.Context, call *connect.Request[perch
 		return nil, err
 	}
 	return respond(res, s.await(ctx, func(now time.Time, done func(error)) func() {
+		if refusal, stale := s.core.Machine.KnownStale(call.Msg.Term); stale {
+			res.Result, res.Replicas = result(refusal), locatorTexts(s.members())
+			done(nil)
+			return func() {}
+		}
 		cancelled := false
 		change := s.core.Replica.ChangeMembers
 		if call.Msg.Resume {

@@ -132,9 +132,13 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 	}))
 }
 
-func (s service) Vouch(ctx context.Context, _ *connect.Request[perchv1.VouchRequest]) (*connect.Response[perchv1.VouchResponse], error) {
+func (s service) Vouch(ctx context.Context, call *connect.Request[perchv1.VouchRequest]) (*connect.Response[perchv1.VouchResponse], error) {
 	res := new(perchv1.VouchResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
+		if refusal, stale := s.core.Machine.KnownStale(call.Msg.Term); stale {
+			res.Refusal = result(refusal)
+			return nil
+		}
 		if err := s.core.Replica.Vouch(now); err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,22 +27,22 @@ func (s service) FinishUpgrade(ctx context.Context, call *connect.Request[perchv
 	o := state.Outcome{Status: state.Committed}
 	switch {
 	case to <= versions.Cluster:
+		err = s.inspect(ctx, func(time.Time) error {
+			if refusal, stale := s.core.Machine.Stale(call.Msg.Term); stale {
+				o = refusal
+			}
+			return nil
+		})
 	case to > versions.Release:
 		o = state.Refusal(state.WrongState, "the leader %v runs release %v; upgrade it first", s.cfg.Listen, version.Latest)
 	case versions.LaggardCount > 0:
 		o = state.Refusal(state.WrongState, "not every node is known to run release %v", version.Latest)
 	default:
-		o, err = s.raiseVersion(ctx, version.Number(to), versions)
+		o, err = s.submitOnce(ctx, call.Msg.Term, &state.RaiseVersion{To: version.Number(to)}, func(m *state.Machine, _ state.Outcome) {
+			versions.Cluster = uint32(m.Version())
+		})
 	}
 	return respond(&perchv1.FinishUpgradeResponse{Result: result(o), Versions: versions}, err)
-}
-
-func (s service) raiseVersion(ctx context.Context, to version.Number, versions *perchv1.Versions) (state.Outcome, error) {
-	cmd, err := state.NewCommand(state.KeyOf(rand.Text()), &state.RaiseVersion{To: to})
-	if err != nil {
-		return state.Outcome{}, err
-	}
-	return s.submit(ctx, cmd, func(m *state.Machine, _ state.Outcome) { versions.Cluster = uint32(m.Version()) })
 }
 
 // askReleases hears every node afresh, since any may have gone back since it last spoke.

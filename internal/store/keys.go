@@ -133,7 +133,7 @@ func (s service) tendKeys(ctx context.Context) {
 			s.recallKeys(ctx, own)
 		case s.askKeys(ctx, keyLead{v.Term, keys.Step}, &led) == nil:
 			if wait.For(ctx, keyRound) && s.rollout.Over(time.Now()) && !keys.Settled() {
-				_, _ = s.submitOnce(ctx, &state.AdvanceKeys{To: keys.Step + 1}, nil) // or the next round does
+				_, _ = s.submitOnce(ctx, 0, &state.AdvanceKeys{To: keys.Step + 1}, nil) // or the next round does
 			}
 			continue
 		}
@@ -164,7 +164,7 @@ func (s service) recallKeys(ctx context.Context, own cluster.Grant) {
 	step, note, ok := issuer.Open(own.Receipt)
 	op := &state.RecallKeys{Step: step, Seed: issuer.Sum()}
 	if ok && json.Unmarshal(note, &op.Recent) == nil {
-		_, _ = s.submitOnce(ctx, op, nil) // it is refused until the store has greeted the fleet
+		_, _ = s.submitOnce(ctx, 0, op, nil) // it is refused until the store has greeted the fleet
 	}
 }
 

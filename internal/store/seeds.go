@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
@@ -35,13 +34,13 @@ func (s service) seedHandler() (string, http.Handler) {
 
 // sharedIssuer is issuer, but refuses unless a majority of the replicas have its seed. After a revocation only those can
 // give a node the datagram key, so every majority must include one.
-func (s service) sharedIssuer(ctx context.Context) (cluster.Issuer, *perchv1.Result, error) {
+func (s service) sharedIssuer(ctx context.Context) (cluster.Issuer, *state.Outcome, error) {
 	issuer, refusal, err := s.issuer()
 	if refusal != nil || err != nil {
 		return issuer, refusal, err
 	}
 	if s.clusterVersion() < version.V5 {
-		return issuer, result(state.NeedsVersion(version.V5)), nil
+		return issuer, new(state.NeedsVersion(version.V5)), nil
 	}
 	var members []addr.Locator
 	if err := s.inspect(ctx, func(time.Time) error { members = s.members(); return nil }); err != nil {
@@ -50,10 +49,10 @@ func (s service) sharedIssuer(ctx context.Context) (cluster.Issuer, *perchv1.Res
 	switch shared, lacking := s.pollSeed(ctx, members, issuer.Sum()); {
 	case shared:
 	case len(lacking) > 0:
-		refusal = result(state.Refusal(state.WrongState, "too few replicas could give out a new key, since the replica.pem of %s is not the leader's; "+
+		refusal = new(state.Refusal(state.WrongState, "too few replicas could give out a new key, since the replica.pem of %s is not the leader's; "+
 			"give every replica the file that `perch keys renew` made", strings.Join(locatorTexts(lacking), ", ")))
 	default:
-		refusal = result(state.Refusal(state.NoMajority, "the leader cannot reach a majority of replicas"))
+		refusal = new(state.Refusal(state.NoMajority, "the leader cannot reach a majority of replicas"))
 	}
 	return issuer, refusal, nil
 }

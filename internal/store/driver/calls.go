@@ -20,6 +20,7 @@ type call struct {
 	place *list.Element // in pending; nil once answered or cancelled
 	// applied says that the log is done with the request.
 	applied bool
+	refused bool // its placeholder is with the log
 }
 
 // Submit carries out a request, whose command must have a key, and calls done once unless the call
@@ -66,8 +67,10 @@ func (l *leader) start(now time.Time, c *call) {
 		l.finish(now, c, state.TooLate, nil)
 	case l.m.MayRepeat(cmd, now):
 		l.finish(now, c, state.Undated, nil)
+	case cmd.Refusal() != nil:
+		l.refuse(now, c, *cmd.Refusal())
 	case cmd.Needs() > l.version():
-		l.finish(now, c, state.NeedsVersion(cmd.Needs()), nil)
+		l.refuse(now, c, state.NeedsVersion(cmd.Needs()))
 	case l.needsHost(cmd.Op()):
 		l.finish(now, c, Unconfirmed, nil)
 	case givesName(cmd.Op()) && l.strayRouter() != 0:
@@ -88,6 +91,23 @@ func (l *leader) enqueueCall(_ time.Time, c *call) {
 	logged := l.anticipate(c.cmd.Op())
 	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) {
 		logged(now)
+		l.applied(now, c, o, err)
+	}})
+}
+
+// refuse answers a request that is not to be applied. A final refusal goes through the log, where a copy may be ahead of it.
+func (l *leader) refuse(now time.Time, c *call, refusal state.Outcome) {
+	if refusal.Reason == state.Overloaded || refusal.Reason == state.NoMajority {
+		l.finish(now, c, refusal, nil)
+		return
+	}
+	c.refused = true
+	l.enqueue(proposal{cmd: c.cmd.Placeholder(refusal.Reason), call: c, done: func(now time.Time, o state.Outcome, err error) {
+		if err == nil && o.Reason == state.Conflict {
+			o, _ = l.m.Recall(c.cmd)
+		} else if o.Reason != state.Overloaded {
+			o = refusal
+		}
 		l.applied(now, c, o, err)
 	}})
 }

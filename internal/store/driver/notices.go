@@ -120,7 +120,7 @@ func (l *leader) futile(now time.Time, notices []feed.Notice) bool {
 	return lacking != 0 && l.m.Feed().Noticed(notices[0]) == 0
 }
 
-func (c *noticedCall) open() bool { return c.proposed || c.place != nil && !c.applied }
+func (c *noticedCall) open() bool { return c.proposed || c.place != nil && !c.applied && !c.refused }
 
 // advance proposes a call if the routers have its notices, and refuses it once it has waited too long.
 func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
@@ -130,7 +130,7 @@ func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
 	case known: // another copy of the request went ahead
 		l.answer(now, c.call, o)
 	case takesName && l.version() < version.V5:
-		l.finish(now, c.call, state.NeedsVersion(version.V5), nil)
+		l.refuse(now, c.call, state.NeedsVersion(version.V5))
 	case takesName && l.m.Closed(): // it may not list every router yet; the log never sees this refusal, so it is not final
 		l.finish(now, c.call, state.Refusal(state.Overloaded, "the store has lost part of its history, and takes no name from a task until `perch store reopen`"), nil)
 	case had:

@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
@@ -89,6 +90,27 @@ func (m *Machine) discardCheckpoint(t addr.Mapping) {
 		m.order(h, order{op: wire.OpDrop, task: t})
 	}
 	m.noteEmpty(h)
+}
+
+// repeatLoss tells watchers of a change to a lost task. It would make an unknown one lost, so it passes over that.
+func (m *Machine) repeatLoss(id addr.ID, detail string) {
+	t := m.mapping(id)
+	if t.Locator != 0 || m.feed.Unclaimed(t) && !m.Closed() {
+		return
+	}
+	defer m.because(Why{Cause: TaskFailed, Detail: detail})()
+	kind := feed.TaskLost
+	if m.Closed() {
+		kind = feed.TaskUnknown
+	}
+	repeat := func() { m.change(kind, id, 0, t.Epoch) }
+	for _, h := range m.hosts {
+		if slices.ContainsFunc(h.owned, func(o ownership) bool { return o.Ref == Ref{id, t.Version} }) {
+			m.keepOwners(h, repeat)
+			return
+		}
+	}
+	repeat()
 }
 
 // findCheckpoint records one that a rejoining host has, unless the store knows of a later state of the task.

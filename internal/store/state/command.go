@@ -179,6 +179,7 @@ type Command struct {
 	names   []string
 	origin  Origin
 	date    date
+	refusal *Outcome
 }
 
 // NewCommand returns an error, for people, if op is malformed or over a limit.

@@ -50,7 +50,14 @@ func (m *Machine) MayRepeat(c Command, now time.Time) bool {
 	case *Cordon:
 		c.date.lacking = c.date.lacking && op.Undo
 	}
-	return c.date.lacking && m.branched() && now.Sub(m.TimeOf(m.Timeline())).Abs() < Retention
+	if !c.date.lacking || !m.branched() {
+		return false
+	}
+	since := now.Sub(m.TimeOf(m.Timeline())).Abs()
+	if c.date.given { // it may be repeated at any time, so it keeps the answer that it had when it was dated
+		since -= m.clock - c.date.clock
+	}
+	return since < Retention
 }
 
 // Undated returns the command of a request whose caller chose its id, and gave it no date.

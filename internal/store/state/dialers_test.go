@@ -36,3 +36,20 @@ func TestACrashLosesAListenerAndDeletesADialer(t *testing.T) {
 		}
 	}
 }
+
+func TestADialerThatAMoveLosesIsDeleted(t *testing.T) {
+	w := &world{Machine: Founded(), t: t, amending: true}
+	for i := range 2 {
+		w.must(&RegisterHost{Name: name(i), Locator: locator(i), Kinds: []string{wire.ProgramKind}}, Committed)
+	}
+	group := Group{Kind: wire.ProgramKind, Args: wire.ProgramToken, Count: 1, Host: name(0), Owner: wire.DialerOwner}
+	move := w.begin(w.must(&Create{Groups: []Group{group}}, Committed).Task.ID, 1)
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	w.say(1, move, wire.Refused)
+	if n := w.Counts(); n.Moves != 0 || n.Tasks != 0 || n.LostTasks != 0 {
+		t.Errorf("the counts are %+v", n)
+	}
+	if restore(t, snapshot(t, w.Machine)).Digest() != w.Digest() {
+		t.Error("a snapshot differs")
+	}
+}

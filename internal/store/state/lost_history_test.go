@@ -3,6 +3,7 @@ package state
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
@@ -254,5 +255,96 @@ func TestARevocationOutdoesWhatTheLostHistoryGaveTheMachine(t *testing.T) {
 	w.must(&Invite{Name: "a"}, Committed)
 	if err := w.Admits(Credential{"a", w.Invited("a")}, netip.Addr{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStrangerTakesNoTaskFromASilentHost(t *testing.T) {
+	backup := newWorld(t, 1)
+	id := backup.createOn(0, 1)
+	own := id + 100
+	stranger := &census.Host{Name: "spare", Incarnation: uint64(firstTimeline), Copies: []census.Copy{
+		{ID: id, Epoch: 9, Kind: kind, Stage: census.Running}, {ID: own, Epoch: 1, Kind: kind, Stage: census.Running},
+	}}
+	stranger.Revision = firstTimeline
+	for _, returns := range []bool{true, false} {
+		w := backup.branchWith(Branch{Reach: firstTimeline - 1})
+		w.amending = true
+		w.edit(w.host(0), func() { w.host(0).Unreachable = true })
+		w.rejoin(locator(1), stranger)
+		w.rejoin(locator(1), stranger)
+		w.expectOn(locator(0), id)
+		w.expectOn(locator(1), own)
+		winner := locator(0)
+		if returns {
+			w.rejoin(locator(0), backup.account(0))
+		} else {
+			w.must(&SwitchOff{Host: name(0)}, Committed)
+			winner = locator(1)
+		}
+		w.rejoin(locator(1), stranger)
+		w.expectOn(winner, id)
+	}
+}
+
+func TestARestoreRevivesNoEndedPeering(t *testing.T) {
+	lost := newWorld(t, 1)
+	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+	w := lost.branch(0)
+	lost.must(&SetPeering{A: "a", B: "b"}, Committed)
+	w.register(0) // it has rebooted, and remembers nothing
+	w.amending = true
+	if o := w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) > 0 || o.Detail == "" {
+		t.Errorf("the peerings are %v, and the operator is told %q", w.Peerings(), o.Detail)
+	}
+}
+
+func TestAHostThatRemembersAPeeringKeepsIt(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		lost := newWorld(t, 2)
+		lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+		account := lost.account(1)
+		account.Peerings = lost.Peerings()
+		w := lost.branch(0)
+		w.register(0)
+		if w.amending = true; late {
+			w.must(&Reopen{LeaveSilent: true}, Committed)
+		}
+		w.rejoin(locator(1), account)
+		if w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) != 1 {
+			t.Errorf("the peering is gone (the host is late: %v)", late)
+		}
+	}
+}
+
+func TestARestoredStoreTakesNoNewTenantWhileAHostIsAwaited(t *testing.T) {
+	creation := func(tenant addr.Tenant) Op { return &Create{Groups: []Group{{Kind: kind, Count: 1, Tenant: tenant}}} }
+	backup := newWorld(t, 1)
+	backup.must(creation("old"), Committed)
+	w := backup.branch(0)
+	for op, want := range map[Op]bool{
+		creation(""): false, creation("old"): false, &SetPeering{B: "new"}: false, &Restart{}: false,
+		creation("new"): true, &SetPeering{B: "new", Peered: true}: true, &RestartMany{Tasks: []Restart{{Tenant: "new"}}}: true,
+	} {
+		if _, doubted := w.DoubtsTenant(op); doubted != want {
+			t.Errorf("%+v is refused: %v", op, doubted)
+		}
+	}
+	w.rejoin(locator(0), backup.account(0))
+	if refusal, doubted := w.DoubtsTenant(creation("new")); doubted {
+		t.Error(refusal.Detail)
+	}
+}
+
+func TestAnIDThatWasDatedJustAfterARestoreIsNeverCarriedOut(t *testing.T) {
+	w := newWorld(t, 1).branch(0)
+	w.noteTime(w.Timeline()-1, 1e9)
+	restored := w.TimeOf(w.Timeline())
+	cmd, _ := NewCommand(KeyOf("own"), &Delete{Tasks: []Ref{{ID: 1}}})
+	w.clock += 9 * time.Minute
+	early := cmd.Undated().Dated(w.Date())
+	w.clock += 2 * time.Minute
+	now := restored.Add(11 * time.Minute)
+	if fresh := cmd.Undated().Dated(w.Date()); !w.MayRepeat(early, now) || w.MayRepeat(fresh, now) {
+		t.Errorf("held back: the repeat %v, and a new request %v", w.MayRepeat(early, now), w.MayRepeat(fresh, now))
 	}
 }

@@ -55,6 +55,12 @@ func (m *Machine) dials(h *Host, t addr.Mapping) bool {
 	return m.edition >= edition4 && m.Kind(t.ID) == wire.ProgramKind && slices.Contains(h.owned, ownership{Ref{t.ID, t.Version}, wire.DialerOwner})
 }
 
+// amends deletes such a task when a move loses it, too.
+func (op *MoveReport) amends(m *Machine) bool {
+	mv := m.moves[op.Move]
+	return mv != nil && m.dials(m.Host(mv.From), mv.Task)
+}
+
 func (m *Machine) own(h *Host, t addr.Mapping, owner uint64) {
 	m.edit(h, func() { h.owned = append(m.ownerships(h), ownership{Ref{t.ID, t.Version}, owner}) })
 }

@@ -98,8 +98,15 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 	if ahead := m.outrunBy(header, copies); ahead != 0 {
 		return (&Outrun{ahead}).apply(m, request{})
 	}
-	if rival := m.displaced(h, header, copies); rival != nil {
-		return Refusal(Conflict, "it registered with a store that the fleet never saw, and would displace host %q or a task of that", rival.Name)
+	rivals := m.rivals(h, header, copies)
+	for _, rival := range rivals {
+		if rival.answersSinceRestore() || m.amended && (header == nil || header.Name == rival.Name) {
+			return Refusal(Conflict, "it registered with a store that the fleet never saw, and would displace host %q or a task of that", rival.Name)
+		}
+	}
+	waits := m.amended && len(rivals) > 0
+	if waits { // its other tasks go on, and the page is read again until those hosts answer or are off
+		a.read, copies = 0, slices.DeleteFunc(copies, func(c census.Copy) bool { return c.Stage != census.Running || m.replaces(c) })
 	}
 	if header != nil {
 		if h = m.admit(h, header); h == nil {
@@ -109,7 +116,10 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 		m.adoptPeerings(header.Peerings)
 		m.recallCredential(h, Credential{header.Member, header.Stamp})
 	}
-	if m.takePage(h, a, copies); !h.account.whole() || m.WaitsForPeer(h) {
+	if m.takePage(h, a, copies); waits {
+		return Outcome{Status: Committed}
+	}
+	if !h.account.whole() || m.WaitsForPeer(h) {
 		return Outcome{Status: Open}
 	}
 	m.countHost(h)

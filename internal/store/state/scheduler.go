@@ -50,14 +50,28 @@ func (m *Machine) Scheduler() Scheduler {
 
 // applyInTerm applies a request, unless its caller has been replaced.
 func (m *Machine) applyInTerm(c decoded) Outcome {
-	switch s := m.Scheduler(); {
-	case c.origin.Term == 0 || c.origin.Term == s.Term:
-		return m.applyByName(c)
-	case s.Term == 0:
-		return Refusal(StaleTerm, "term %d is not in force, and nor is any other", c.origin.Term)
-	default:
-		return Refusal(StaleTerm, "term %d is not in force; %q holds term %d", c.origin.Term, s.Holder, s.Term)
+	if refusal, stale := m.Stale(c.origin.Term); stale {
+		return refusal
 	}
+	return m.applyByName(c)
+}
+
+// Stale refuses a term that is not in force. Zero stands for none, and passes.
+func (m *Machine) Stale(term uint64) (refusal Outcome, stale bool) {
+	switch s := m.Scheduler(); {
+	case term == 0 || term == s.Term:
+		return refusal, false
+	case s.Term == 0:
+		return Refusal(StaleTerm, "term %d is not in force, and nor is any other", term), true
+	default:
+		return Refusal(StaleTerm, "term %d is not in force; %q holds term %d", term, s.Holder, s.Term), true
+	}
+}
+
+// KnownStale is Stale for a state that may be behind, and so may lack the term's beginning.
+func (m *Machine) KnownStale(term uint64) (refusal Outcome, stale bool) {
+	refusal, stale = m.Stale(term)
+	return refusal, stale && (term <= m.scheduler.Term || term < uint64(m.Timeline()))
 }
 
 // BeginTerm puts a scheduler in charge. The outcome has the new term.

@@ -370,13 +370,17 @@ func (op *Failed) Applies(m *Machine) bool {
 	return ok && h != nil && t.Locator == h.Locator && t.Epoch == op.Epoch
 }
 
+func (op *Failed) amends(m *Machine) bool { return m.edition >= edition4 && m.keepers[op.Task] != nil }
+
 func (op *Failed) apply(m *Machine, _ request) Outcome {
 	if !op.Applies(m) {
 		return outdated
 	}
 	h := m.Host(op.Host)
 	if m.keepers[op.Task] == h {
-		m.discardCheckpoint(m.mapping(op.Task))
+		if m.discardCheckpoint(m.mapping(op.Task)); m.amended {
+			m.repeatLoss(op.Task, fmt.Sprintf("its checkpoint on host %q is gone", h.Name))
+		}
 		return Outcome{Status: Committed}
 	}
 	defer m.because(Why{Cause: TaskFailed, Detail: TaskFailed.explain(h, nil)})()

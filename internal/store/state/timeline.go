@@ -227,6 +227,10 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 		return Refusal(WrongState, "%d of the hosts have yet to rejoin, such as %q; wait for them, state that they are off, or reopen with --leave-silent",
 			m.uncounted, m.Uncounted()[0].Name)
 	}
+	o := Outcome{Status: Committed}
+	if m.amended && m.peeringsInDoubt() {
+		o.Detail = m.endPeerings()
+	}
 	if m.Closed() {
 		m.change(feed.StoreReopened, 0, 0, 0)
 		m.tellPeerings(m.hosts...)
@@ -235,12 +239,14 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 		r.unlisted = false
 		m.setRecovery(r)
 	}
-	if m.uncounted > 0 {
-		return Outcome{Status: Committed}
+	if m.uncounted == 0 {
+		m.loseUnclaimed()
+		o.Count = uint32(m.Counts().LostTasks)
 	}
-	m.loseUnclaimed()
-	return Outcome{Status: Committed, Count: uint32(m.Counts().LostTasks)}
+	return o
 }
+
+func (*Reopen) amends(m *Machine) bool { return m.edition >= edition4 }
 
 // countUnknown comes before each change. The unknown tasks are counted from the reopening on, after which they only dwindle.
 func (m *Machine) countUnknown(c feed.Change) {

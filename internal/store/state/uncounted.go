@@ -193,37 +193,6 @@ func (m *Machine) switchOff(h *Host) (lost uint32) {
 
 func (h *Host) addressReused() bool { return h.account != nil && h.account.reused }
 
-// displaced returns a host of the fleet whose name or task a stranger's account would take. A stranger registered on a
-// timeline that the fleet never saw, such as a rehearsal's. Only an operator can tell which of the two is to go on.
-func (m *Machine) displaced(h *Host, header *census.Host, copies []census.Copy) *Host {
-	strange := func(incarnation uint64) bool { return m.recovery.reach != 0 && incarnation > uint64(m.recovery.reach) }
-	incarnation, rivals := h.Incarnation, []*Host(nil)
-	if header != nil {
-		incarnation, rivals = header.Incarnation, append(rivals, m.byName[header.Name])
-	}
-	if !strange(incarnation) {
-		return nil
-	}
-	unclaimed := false
-	for _, c := range copies {
-		if t, status := m.feed.Table().Get(c.ID); status == table.Present && c.Epoch > t.Epoch {
-			rivals, unclaimed = append(rivals, m.byLocator[t.Locator]), unclaimed || t.Locator == 0
-		}
-	}
-	if unclaimed { // any host that has yet to give its account may have it
-		rivals = append(rivals, slices.DeleteFunc(m.Uncounted(), func(h *Host) bool { return h.account.whole() })...)
-	}
-	for _, rival := range rivals {
-		if rival == nil || rival == h || rival.Off || strange(rival.Incarnation) {
-			continue
-		}
-		if rival.Uncounted == 0 || !rival.Unreachable { // one that never answered may be why its tasks were restarted
-			return rival
-		}
-	}
-	return nil
-}
-
 // giveUpUncounted is the part of going off that is special to an uncounted host. If the store knows it by name, then the
 // word is about the incarnation that it knows: the lost history may have given the address to another machine.
 func (h *Host) giveUpUncounted() {

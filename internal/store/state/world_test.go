@@ -22,6 +22,7 @@ type world struct {
 	t        failer
 	requests int
 	layouts  version.Number // of its entries, if not the latest
+	amending bool           // as a leader does
 }
 
 const kind = "k"
@@ -55,6 +56,10 @@ func entryIn(t failer, v version.Number, elapsed time.Duration, key Key, op Op, 
 
 func (w *world) as(key Key, op Op, names ...string) Outcome {
 	w.t.Helper()
+	if w.amending {
+		cmd, _ := Origin{}.Command(key, op, names...)
+		return w.Apply(0, w.Amend(cmd).AppendTo(NewBatch(0))).([]Outcome)[0]
+	}
 	return w.Apply(0, entryIn(w.t, cmp.Or(w.layouts, version.Latest), 0, key, op, names...)).([]Outcome)[0]
 }
 
