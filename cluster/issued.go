@@ -63,17 +63,23 @@ func (c *Cluster) Accept(g Grant) error {
 }
 
 // SaveGrant writes the grant to the directory, so that a node can restart while the store is down.
-func (c *Cluster) SaveGrant() error {
-	return withIssued(c.Dir(), func() error {
+func (c *Cluster) SaveGrant() error { return c.SaveGrantIn(c.Dir()) }
+
+// AcceptGrantIn is Accept for the grant that SaveGrantIn left in a directory, if any.
+func (c *Cluster) AcceptGrantIn(dir string) error { return c.Accept(loadGrant(dir, c.ID())) }
+
+// SaveGrantIn is SaveGrant to a directory of the node's own, for when the cluster's is read-only.
+func (c *Cluster) SaveGrantIn(dir string) error {
+	return withIssued(dir, func() error {
 		g := c.Grant()
-		if g.Step <= loadGrant(c.Dir(), c.ID()).Step {
+		if g.Step <= loadGrant(dir, c.ID()).Step {
 			return nil
 		}
 		text, err := json.Marshal(savedGrant{c.ID(), g})
 		if err != nil {
 			return err
 		}
-		return replaceIssued(c.Dir(), file{grantFile, secret, text})
+		return replaceIssued(dir, file{grantFile, secret, text})
 	})
 }
 

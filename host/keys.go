@@ -7,11 +7,16 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/keyfetch"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/records"
 )
 
 func (a *Agent) watchKeys() {
+	var dir string
+	if a.cfg.Namespaces != nil {
+		dir = records.At(a.machineDir()).AgentDir(a.cfg.Listen)
+	}
 	a.keys = keyfetch.New(keyfetch.Config{
-		Cluster: a.cfg.Cluster, Role: cluster.Host, Network: a.cfg.Network, From: a.cfg.Listen, Logger: a.cfg.Logger,
+		Cluster: a.cfg.Cluster, Role: cluster.Host, Network: a.cfg.Network, From: a.cfg.Listen, OwnDir: dir, Logger: a.cfg.Logger,
 		Replicas: func() []addr.Locator { return a.currentCluster().Replicas },
 	})
 	a.loop.WatchKeys(loop.KeyWatcher{Unreadable: a.keys.Unreadable, Asked: a.keys.Asked})

@@ -81,7 +81,7 @@ const straysNote = "all"
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
 func (a *Agent) openNamespaces() error {
 	cfg := *a.cfg.Namespaces
-	machine, err := records.Open(cmp.Or(cfg.Dir, records.DefaultDir(a.cfg.Cluster.ID())))
+	machine, err := records.Open(a.machineDir())
 	if err != nil {
 		return err
 	}
@@ -283,4 +283,8 @@ func (n *namespaces) close(replaced bool) error {
 		err = n.saved.Erase()
 	}
 	return errors.Join(err, n.saved.Close())
+}
+
+func (a *Agent) machineDir() string {
+	return cmp.Or(a.cfg.Namespaces.Dir, records.DefaultDir(a.cfg.Cluster.ID()))
 }

@@ -132,7 +132,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	}
 	id, keys := o.task.ID, machine.WithReplicas(s.cluster)
 	if o.task.Name != "" {
-		store, err := client.New(client.Config{Cluster: keys, Role: s.role, Patience: s.patience})
+		store, err := client.New(client.Config{Cluster: keys, Role: s.role, From: ownership.On(machine).Caller(), Patience: s.patience})
 		if err != nil {
 			return err
 		}

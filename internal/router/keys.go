@@ -13,7 +13,7 @@ import (
 // keepKeys follows the store's replacements of the datagram key.
 func (r *Router) keepKeys(ctx context.Context) {
 	f := keyfetch.New(keyfetch.Config{
-		Cluster: r.cfg.Cluster, Role: cluster.Router, Network: r.cfg.Network, From: r.cfg.Listen, Replicas: r.replicas, Logger: r.logger,
+		Cluster: r.cfg.Cluster, Role: cluster.Router, Network: r.cfg.Network, From: r.cfg.Listen, Replicas: r.replicas, OwnDir: r.cfg.DataDir, Logger: r.logger,
 	})
 	for _, l := range r.loops {
 		l.WatchKeys(loop.KeyWatcher{Unreadable: f.Unreadable, Asked: f.Asked})

@@ -38,7 +38,8 @@ func (s *Store) watchKeys() {
 	s.keys.Store(new(keyView))
 	s.keysChanged = make(chan struct{}, 1)
 	s.fetcher = keyfetch.New(keyfetch.Config{
-		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Replicas: service{s}.liveMembers, Logger: s.cfg.Logger,
+		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Replicas: service{s}.liveMembers,
+		OwnDir: s.cfg.DataDir, Logger: s.cfg.Logger,
 	})
 	answered := func(from addr.Locator, step wire.KeyStep) { s.rollout.Answered(time.Now(), from, step) }
 	unreadable := func() {

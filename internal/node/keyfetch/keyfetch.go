@@ -51,7 +51,9 @@ type Config struct {
 	Network  transport.Network // nil is the machine's
 	From     addr.Locator      // optional
 	Replicas func() []addr.Locator
-	Logger   *slog.Logger // nil discards
+	// OwnDir, if set, keeps the datagram key when the cluster directory cannot.
+	OwnDir string
+	Logger *slog.Logger // nil discards
 }
 
 // A Fetcher's Unreadable and Asked make a loop.KeyWatcher.
@@ -64,10 +66,13 @@ type Fetcher struct {
 	began     time.Time
 }
 
-// New returns a fetcher, which does nothing until Run or Fetch.
+// New puts the key in OwnDir in force, and returns a fetcher, which calls nobody until Run or Fetch.
 func New(cfg Config) *Fetcher {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.OwnDir != "" {
+		_ = cfg.Cluster.AcceptGrantIn(cfg.OwnDir) // or the store gives it again
 	}
 	return &Fetcher{cfg: cfg, wake: make(chan struct{}, 1), began: time.Now()}
 }
@@ -232,9 +237,13 @@ func (f *Fetcher) accept(answer *perchv1.FetchKeysResponse) error {
 	return nil
 }
 
-// Save writes the grant that is in force to the cluster directory, and logs a failure.
+// Save writes the grant that is in force to the cluster directory or else to OwnDir, and logs a failure.
 func (f *Fetcher) Save() {
-	if err := f.cfg.Cluster.SaveGrant(); err != nil {
+	err := f.cfg.Cluster.SaveGrant()
+	if err != nil && f.cfg.OwnDir != "" {
+		err = f.cfg.Cluster.SaveGrantIn(f.cfg.OwnDir)
+	}
+	if err != nil {
 		f.cfg.Logger.Error("cannot save the new datagram key, so this node will need the store when it restarts", "error", err)
 	}
 }

@@ -194,11 +194,7 @@ func (r *recovery) nextTimeline(now time.Time, least addr.Revision) addr.Revisio
 // dueVersion is the cluster version of the lost history, which may have finished an upgrade since the backup. But a
 // replica or router that has gone back holds it down.
 func (r *recovery) dueVersion() version.Number {
-	due := r.canvass.reached
-	for _, stated := range r.releases.ofServers {
-		due = min(due, stated.number)
-	}
-	return max(due, version.V5)
+	return max(r.releases.holdDown(r.canvass.reached), version.V5)
 }
 
 func (r *recovery) begin(branch *state.Branch) {

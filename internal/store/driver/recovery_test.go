@@ -458,3 +458,20 @@ func TestARestoredStoreTakesTheVersionThatTheFleetHadReached(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatRejoinsLateBringsTheVersionThatItHadReached(t *testing.T) {
+	for _, router := range []version.Number{version.V5, version.V6} {
+		r := censusRigOver(rigOver(t, state.New(0), 1, 1))
+		late := r.hosts[0].locator
+		account := r.accounts[late]
+		r.follows, r.accounts[late] = version.V6, nil
+		r.m.Rewind()
+		r.elect()
+		r.Receive(r.now, someRouter, &wire.Hello{Verdict: wire.NoVerdict, Supports: router})
+		r.until(time.Minute, func() bool { return !r.m.Rewound() })
+		r.accounts[late] = account
+		if r.expectWhole(1); r.m.Version() != router {
+			t.Errorf("beside a router of %v, the version is %v", router, r.m.Version())
+		}
+	}
+}

@@ -28,9 +28,10 @@ type rejoiner struct {
 	busy        bool   // a command about it is with the log
 	tries       int    // since it last answered
 	heard       time.Time
-	later       uint64       // the base under which it is next greeted, if it has refused this timeline's
-	rival       addr.Locator // a replica of the later store that it obeys, if any
-	stranger    bool         // its account waits for an operator's word
+	followed    version.Number // the cluster version that it has reached
+	later       uint64         // the base under which it is next greeted, if it has refused this timeline's
+	rival       addr.Locator   // a replica of the later store that it obeys, if any
+	stranger    bool           // its account waits for an operator's word
 	timer       timer.Timer
 }
 
@@ -106,12 +107,14 @@ func (l *leader) hearHoldings(now time.Time, from addr.Locator, m *wire.Holdings
 	if j == nil || h == nil || m.Base < h.Acked || m.Total > 0 && !m.Final { // the last is a router, at an address that was named for a host's
 		return
 	}
-	j.tries, j.heard = 0, now
+	j.tries, j.heard, j.followed = 0, now, max(j.followed, m.Version)
 	l.heard(now, l.link(now, h), new(wire.Report)) // its own count the orders of the lost history
 	switch {
 	case j.busy:
 	case m.Base > h.Acked:
 		l.hearLaterTimeline(now, j, m)
+	case m.Incarnation == 0 && l.mayCatchUp(j.followed):
+		l.passOn(j, &state.RaiseVersion{To: version.Latest})
 	case m.Incarnation == 0:
 		l.accounted(now, from)
 		l.hearPage(now, j, h, m)

@@ -63,6 +63,25 @@ func (l *leader) admitRelease(now time.Time, h *state.Host, r *wire.Report) bool
 	return admitted
 }
 
+// mayCatchUp reports whether a host that rejoins late shows that the lost history had finished the upgrade, and no node has gone back.
+func (l *leader) mayCatchUp(followed version.Number) bool {
+	if followed < version.Latest || l.version() == version.Latest {
+		return false
+	}
+	for _, stated := range l.releases.ofHosts {
+		followed = min(followed, stated.number)
+	}
+	return l.releases.holdDown(followed) >= version.Latest
+}
+
+// holdDown lowers a version to the oldest release of a replica or a router.
+func (r *releases) holdDown(v version.Number) version.Number {
+	for _, stated := range r.ofServers {
+		v = min(v, stated.number)
+	}
+	return v
+}
+
 // tellVersion spares the hosts the wait for the roll call, once the version has risen.
 func (l *leader) tellVersion(now time.Time) {
 	told := l.releases.told

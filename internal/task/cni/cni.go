@@ -107,9 +107,23 @@ func del(args *skel.CmdArgs) error {
 	c := &call{args: args}
 	if e, ok := errors.AsType[*types.Error](err); ok && (e.Code == types.ErrInvalidNetworkConfig || e.Code == types.ErrDecodingFailure) &&
 		json.Unmarshal(args.StdinData, &c.config.PluginConf) == nil && c.config.RawPrevResult == nil && !c.recorded() {
-		return nil
+		return c.dismissUnconfigured()
 	}
 	return err
+}
+
+// dismissUnconfigured leaves it to the agents to look for a task whose record a reboot has taken.
+func (c *call) dismissUnconfigured() error {
+	if !c.mayOwn() {
+		return nil
+	}
+	dismissals := records.AnyCluster
+	if c.config.NamespaceDir != "" {
+		if machine, err := records.Open(c.config.NamespaceDir); err == nil { // or it is that which is unusable
+			dismissals = machine.Dismissals()
+		}
+	}
+	return dismissals.Add(c.owner(c.args.ContainerID, c.args.IfName))
 }
 
 // recorded looks for the container without the cluster's directory. Before version 0.4.0, no DEL has a prevResult to
@@ -346,6 +360,13 @@ func (c *call) del(ctx context.Context) error {
 		return err
 	}
 	ours := c.owner(c.args.ContainerID, c.args.IfName)
+	agents, err := c.machine.Agents()
+	if err == nil && len(agents) == 0 { // none has run since the boot, so its address may not be up
+		err = c.machine.Dismissals().Add(ours)
+	}
+	if err != nil {
+		return err
+	}
 	return ownership.On(c.machine).ReleaseOwned(ctx, c.keys, func(o netns.Owner, _ bool) bool { return o == ours })
 }
 

@@ -31,7 +31,7 @@ func (s store) GetTask(ctx context.Context, id addr.ID) (task client.Task, err e
 	if err != nil {
 		return task, err
 	}
-	err = ownership.CallStore(s.machine.WithReplicas(keys), 0, func(c *client.Client) (err error) {
+	err = ownership.On(s.machine).ReadStore(s.machine.WithReplicas(keys), func(c *client.Client) (err error) {
 		task, err = c.GetTask(ctx, id)
 		return err
 	})

@@ -20,7 +20,7 @@ const (
 	outlivedEvery = 3 * time.Second
 )
 
-// removeOutlived removes the devices of namespaces that wait for a deleted task.
+// removeOutlived removes the devices of namespaces that wait for a deleted task, and the tasks of dismissed containers.
 func (r *Runtime) removeOutlived() {
 	var guests map[addr.ID]*guest
 	if !r.cfg.Enter(func(time.Time) { guests = maps.Clone(r.guests) }) {
@@ -30,6 +30,9 @@ func (r *Runtime) removeOutlived() {
 	defer cancel()
 	if err := ownership.On(r.cfg.Machine).RemoveOutlived(ctx, r.cfg.Keys(), func(id addr.ID) bool { return guests[id] != nil }); err != nil {
 		r.cfg.Logger.Debug("cannot tell whether a waiting namespace's task was deleted; still trying", "error", err)
+	}
+	if err := ownership.On(r.cfg.Machine).ReleaseDismissed(ctx, r.cfg.Keys(), r.cfg.Self); err != nil && r.ctx.Err() == nil {
+		r.cfg.Logger.Warn("cannot look for the tasks of containers that were removed before the agent ran; still trying", "error", err)
 	}
 }
 

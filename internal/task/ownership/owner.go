@@ -50,7 +50,13 @@ func (m Tasks) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone fun
 		})
 	}
 	for _, agent := range callers {
+		if agent == 0 {
+			agent = m.Caller()
+		}
 		if err := CallStore(keys, agent, func(store *client.Client) error { return m.releaseOwned(ctx, store, "", match) }); err != nil {
+			if agent == 0 && client.ReasonOf(err) == client.Denied && keys.Member().Name == "" { // no host has the route's address
+				continue
+			}
 			return err
 		}
 	}

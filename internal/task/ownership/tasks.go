@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -30,7 +31,7 @@ func On(m *records.Machine) Tasks { return Tasks{m} }
 // connectPatience is how long a new task's agent may take to hear of it.
 const connectPatience = 5 * time.Second
 
-// CallStore lends f a connection over which it may act as a host at an agent's IP address. Reading needs no agent.
+// CallStore lends f a connection over which it may act as a host at an agent's IP address.
 func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client) error) error {
 	store, err := client.New(client.Config{Cluster: keys, Role: cluster.Host, From: agent})
 	if err != nil {
@@ -38,6 +39,27 @@ func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client)
 	}
 	defer store.Close()
 	return f(store)
+}
+
+// ReadStore is CallStore from the address of any agent here, since after a revocation the shared certificate works at no other.
+func (m Tasks) ReadStore(keys *cluster.Cluster, f func(*client.Client) error) error {
+	return CallStore(keys, m.Caller(), f)
+}
+
+// Caller returns an agent whose address the machine still has, and rather one that runs. It is zero if there is none.
+func (m Tasks) Caller() (caller addr.Locator) {
+	agents, _ := m.Agents() // the route then picks an address, as it does with no agent
+	for _, agent := range agents {
+		if runs, _ := m.Runs(agent); hasAddress(agent) && (runs || caller == 0) {
+			caller = agent
+		}
+	}
+	return caller
+}
+
+func hasAddress(l addr.Locator) bool {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.AddrPort().Addr().AsSlice()})
+	return err == nil && conn.Close() == nil
 }
 
 // Claim is Attach for an address that a user gave. It must know which copy is meant, since an agent here may have yet to
@@ -49,7 +71,7 @@ func (m Tasks) Claim(ctx context.Context, keys *cluster.Cluster, a netns.Attachm
 	}
 	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello, ID: a.ID})
 	if err == nil && !slices.ContainsFunc(hosts, func(h records.Host) bool { return vouches(h, a) }) {
-		a.LeastEpoch, err = currentEpoch(ctx, keys, a.ID, a.LeastEpoch, a.Tenant)
+		a.LeastEpoch, err = m.currentEpoch(ctx, keys, a.ID, a.LeastEpoch, a.Tenant)
 	}
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
@@ -69,9 +91,9 @@ func vouches(h records.Host, a netns.Attachment) bool {
 
 // currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no
 // task has, since the namespace would later answer for whichever task got it.
-func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want uint32, tenant addr.Tenant) (uint32, error) {
+func (m Tasks) currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want uint32, tenant addr.Tenant) (uint32, error) {
 	var task client.Task
-	err := CallStore(keys, 0, func(store *client.Client) (err error) {
+	err := m.ReadStore(keys, func(store *client.Client) (err error) {
 		task, err = store.GetTask(ctx, id)
 		return err
 	})
@@ -98,7 +120,7 @@ func (m Tasks) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, busy f
 	if len(all) == 0 {
 		return err
 	}
-	return errors.Join(err, CallStore(keys, 0, func(store *client.Client) (failed error) {
+	return errors.Join(err, m.ReadStore(keys, func(store *client.Client) (failed error) {
 		for _, a := range all {
 			task, err := store.GetTask(ctx, a.ID)
 			if err == nil && task.State == client.TaskDeleted {
@@ -118,6 +140,9 @@ func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string,
 		return a, err
 	}
 	if err := m.detachAbandoned(ctx, keys, a.Owner()); err != nil {
+		return a, err
+	}
+	if err := m.clearDismissed(ctx, keys, hosts, a.Owner()); err != nil {
 		return a, err
 	}
 	a = a.Fresh()
@@ -268,7 +293,11 @@ func (m Tasks) Release(ctx context.Context, keys *cluster.Cluster, a netns.Attac
 // reading the version that guards the deletion, so a task that has come back meanwhile is safe.
 func (m Tasks) release(ctx context.Context, keys *cluster.Cluster, a netns.Attachment, owns func() (bool, error)) error {
 	var tried addr.Mapping
-	for from, settled := a.Agent, false; !settled; {
+	from := a.Agent
+	if from == 0 {
+		from = m.Caller()
+	}
+	for settled := false; !settled; {
 		err := CallStore(keys, from, func(store *client.Client) error {
 			task, err := store.GetTask(ctx, a.ID)
 			notFound := client.ReasonOf(err) == client.NotFound // the store was restored from before it

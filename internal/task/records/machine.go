@@ -33,6 +33,7 @@ import (
 //	aliases/ID            the IPv4 addresses that its task has been shown
 //	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
+//	dismissed/OWNER       a mark that a container has gone, whose task is still to be looked for
 //	lock                  whose byte number ID guards that attachment
 //	agents/IP:PORT/       one agent's socket, saved state and notes
 //
