@@ -131,10 +131,7 @@ func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 	case state.Aborted:
 		r.host = hostName(m, o.From)
 	default:
-		r.state = state.TaskLost
-		if keeper := m.CheckpointHost(o.Task.ID); keeper != nil {
-			r.checkpointHost = keeper.Name
-		}
+		r.state, r.checkpointHost = state.TaskLost, o.CheckpointHost()
 	}
 	return r
 }

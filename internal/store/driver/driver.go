@@ -156,6 +156,7 @@ func (d *Driver) settle(now time.Time) {
 	if l := d.leader; l != nil && (l.recovery != nil) != d.m.Rewound() {
 		d.resign(now)
 		d.lead(now)
+		d.leader.releases.ofServers = l.releases.ofServers
 	}
 	d.watchAbsence(now)
 }

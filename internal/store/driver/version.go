@@ -68,6 +68,11 @@ func (l *leader) mayCatchUp(followed version.Number) bool {
 	if followed < version.Latest || l.version() == version.Latest {
 		return false
 	}
+	for _, at := range l.log.Members() {
+		if _, heard := l.releases.ofServers[at]; !heard && at != l.self { // it could not read the log if it had
+			return false
+		}
+	}
 	for _, stated := range l.releases.ofHosts {
 		followed = min(followed, stated.number)
 	}

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
@@ -43,6 +45,21 @@ func (h *Host) CheckpointedTasks() []addr.ID {
 
 // CheckpointHost returns the host that keeps a task's checkpoint, or nil.
 func (m *Machine) CheckpointHost(id addr.ID) *Host { return m.keepers[id] }
+
+// keptByFormat ends the detail of a move that leaves a checkpoint. It is part of the stored format.
+const keptByFormat = "; host %q keeps a checkpoint, for `perch task restart --from-checkpoint`"
+
+func keptBy(host string) string { return fmt.Sprintf(keptByFormat, host) }
+
+// CheckpointHost names the host on which a move left a checkpoint, if it did.
+func (o Outcome) CheckpointHost() (host string) {
+	if i := strings.LastIndex(o.Detail, `; host "`); i >= 0 {
+		if _, err := fmt.Sscanf(o.Detail[i:], keptByFormat, &host); err == nil {
+			return host
+		}
+	}
+	return ""
+}
 
 func (m *Machine) checkpointOf(id addr.ID) (*Host, checkpoint) {
 	h := m.keepers[id]

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
 func TestTheEndOfACheckpointIsAnEvent(t *testing.T) {
@@ -19,5 +20,18 @@ func TestTheEndOfACheckpointIsAnEvent(t *testing.T) {
 	}
 	if w.Counts().LostTasks != 1 || len(w.Owned(w.host(0))) != 1 || restore(t, snapshot(t, w.Machine)).Digest() != w.Digest() {
 		t.Errorf("the counts are %+v, and the host owns %+v", w.Counts(), w.Owned(w.host(0)))
+	}
+}
+
+func TestAMovesOutcomeNamesItsCheckpointsHostAfterTheRestartToo(t *testing.T) {
+	w := newWorld(t, 2)
+	id := w.createOn(0, 1)
+	move := w.begin(id, 1)
+	key, source := w.lastKey(), w.host(0)
+	w.must(&SwitchOff{Host: name(1)}, Committed)
+	w.as(Key{}, &MoveReport{Move: move, Host: source.ID, Incarnation: source.Incarnation, State: wire.Released, Applied: source.LastOrder(), Checkpoint: true})
+	restart := w.must(&Restart{Task: Ref{ID: id}}, Committed)
+	if o, _ := w.Outcome(key); o.CheckpointHost() != name(0) || restart.CheckpointHost() != "" {
+		t.Errorf("the outcome is %+v", o)
 	}
 }

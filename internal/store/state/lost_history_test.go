@@ -341,10 +341,10 @@ func TestAnIDThatWasDatedJustAfterARestoreIsNeverCarriedOut(t *testing.T) {
 	restored := w.TimeOf(w.Timeline())
 	cmd, _ := NewCommand(KeyOf("own"), &Delete{Tasks: []Ref{{ID: 1}}})
 	w.clock += 9 * time.Minute
-	early := cmd.Undated().Dated(w.Date())
+	early := cmd.Dated(w.Date()).Undated()
 	w.clock += 2 * time.Minute
 	now := restored.Add(11 * time.Minute)
-	if fresh := cmd.Undated().Dated(w.Date()); !w.MayRepeat(early, now) || w.MayRepeat(fresh, now) {
+	if fresh := cmd.Dated(w.Date()).Undated(); !w.MayRepeat(early, now) || w.MayRepeat(fresh, now) {
 		t.Errorf("held back: the repeat %v, and a new request %v", w.MayRepeat(early, now), w.MayRepeat(fresh, now))
 	}
 }

@@ -175,7 +175,7 @@ func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
 	}
 	if status == Lost && op.Checkpoint && op.State != wire.Kept {
 		e.Keeper = m.Host(op.Host)
-		e.Detail += fmt.Sprintf("; host %q keeps a checkpoint, for `perch task restart --from-checkpoint`", e.Keeper.Name)
+		e.Detail += keptBy(e.Keeper.Name)
 	}
 	return e
 }

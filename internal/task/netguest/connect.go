@@ -68,7 +68,7 @@ func (g *guest) connectWith(offer agentsock.Offer) (*netns.Attachment, error) {
 	}
 	r.cfg.Enter(func(now time.Time) {
 		g.showStuck(now, a.Stuck)
-		if g.attached = a; a.Ended != "" && g.running && g.way != carried { // in a move, the mover has the word
+		if g.attached, g.ended = a, a.Ended; a.Ended != "" && g.running && g.way != carried { // in a move, the mover has the word
 			g.port.Fail(now, errors.New(a.Ended))
 		}
 	})

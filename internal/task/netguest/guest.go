@@ -42,6 +42,8 @@ type guest struct {
 	tap     tap
 	// attached is the record as connect last read it, even if the device has gone.
 	attached netns.Attachment
+	// ended is its Ended, which outlasts its removal.
+	ended string
 
 	running, stopped bool
 	peer             addr.Locator // the other host of its latest move

@@ -139,6 +139,24 @@ func (r *Runtime) tend() {
 		r.cfg.Logger.Debug("cannot note the store's replicas for `perch run` and the CNI plugin; still trying", "error", err)
 	}
 	r.connectUnannounced()
+	r.cfg.Enter(r.reportDeadCopies)
+}
+
+// reportDeadCopies passes over those that can run again without their processes: a cold move's, and at the source one
+// that a user's mover may have dumped.
+func (r *Runtime) reportDeadCopies(time.Time) {
+	_, builtIn := r.cfg.Mover.(Parallel)
+	for _, g := range r.guests {
+		if g.ended == "" || g.running {
+			continue
+		}
+		var needed bool
+		r.later(g.port.ID(), func() { needed = g.ending != nil && !g.ending.Task.Cold && (builtIn || g.ending.Arriving) }, func(now time.Time) {
+			if needed && g.ended != "" {
+				g.port.CopyEnded(now, errors.New(g.ended))
+			}
+		})
+	}
 }
 
 // connectUnannounced finds the namespaces that were attached while the agent took no calls, as when it was starting.

@@ -244,7 +244,7 @@ func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
 func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) error {
 	s.mu.Lock()
 	var err error
-	gone := isClosed(s.discarded)
+	gone, frozen := isClosed(s.discarded), s.held && !s.cold
 	if s.workload != nil && !gone {
 		err = s.discardWorkload(context.Background(), s.Task) // whatever is left
 	}
@@ -258,6 +258,8 @@ func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) e
 	cause := ""
 	if isClosed(abandoned) {
 		cause = "perch run was killed"
+	} else if frozen && len(s.Args) > 0 { // it may be a checkpoint, which `perch run` does not delete
+		cause = "its program was killed in a move"
 	}
 	if gone || cause == "" && len(s.Args) > 0 {
 		return nil
