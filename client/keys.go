@@ -53,9 +53,10 @@ func (c *Client) Join(ctx context.Context, dir, name string) error {
 			return cluster.Admission{}, err
 		}
 		k := c.newWrite("")
-		k.harmless, k.optional = true, []protoreflect.Name{"replaces_shared", "machine", "host_name"}
+		k.harmless, k.optional = true, []protoreflect.Name{"replaces_shared", "machine", "host_name", "agents"}
 		answer, err := unary(ctx, k, perchv1.StoreServiceClient.Join, &perchv1.JoinRequest{
 			Name: name, PublicKey: publicKey, ReplacesShared: has.Shared, Machine: keys.MachineSecret(), HostName: has.HostName,
+			Agents: each(has.Agents, addr.Locator.String),
 		})
 		return cluster.Admission{
 			Chain: answer.GetChain(), KeysFile: answer.GetKeysFile(), AuthoritiesFile: answer.GetAuthoritiesFile(), HostNameTaken: answer.GetHostNameTaken(),

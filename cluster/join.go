@@ -104,8 +104,9 @@ type Admission struct {
 
 // An Applicant is what the store must know of a directory that joins.
 type Applicant struct {
-	Shared   bool   // it has the shared host.pem
-	HostName string // from [KeepHostName], or empty
+	Shared   bool           // it has the shared host.pem
+	HostName string         // from [KeepHostName], or empty
+	Agents   []addr.Locator // those that run on it, if it is Shared; see [Cluster.Use]
 }
 
 // ReadApplicant describes a directory that is about to join.
@@ -115,6 +116,11 @@ func ReadApplicant(dir string) (Applicant, error) {
 		return Applicant{}, err
 	}
 	a := Applicant{Shared: err == nil}
+	if a.Shared {
+		if a.Agents, err = usersOf(dir); err != nil {
+			return a, err
+		}
+	}
 	a.HostName, err = keptHostName(dir)
 	return a, err
 }

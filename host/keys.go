@@ -26,9 +26,15 @@ func (a *Agent) watchKeys() {
 func (a *Agent) keepKeys() {
 	ctx, cancel := context.WithCancel(context.Background())
 	a.keeping.Go(func() { a.keys.Run(ctx) })
+	use, err := a.cfg.Cluster.Use(a.cfg.Listen)
+	if err != nil && a.cfg.Cluster.Dir() != "" {
+		a.cfg.Logger.Warn("cannot mark the cluster directory as in use", "error", err)
+	}
 	a.keeping.Go(func() {
 		<-a.Done()
-		cancel()
+		if cancel(); use != nil {
+			_ = use.Close() // it was only read
+		}
 	})
 }
 

@@ -150,7 +150,9 @@ type JoinRequest struct {
 	// As in RegisterHostRequest.
 	Machine []byte `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
 	// The default name that the directory keeps for its host, if any.
-	HostName      string `protobuf:"bytes,5,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	HostName string `protobuf:"bytes,5,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	// The locators of the agents that run on the directory.
+	Agents        []string `protobuf:"bytes,6,rep,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +220,13 @@ func (x *JoinRequest) GetHostName() string {
 		return x.HostName
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetAgents() []string {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -735,14 +744,15 @@ const file_perch_v1_keys_proto_rawDesc = "" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"Y\n" +
 	"\x17CreateJoinTokenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xa0\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xb8\x01\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12'\n" +
 	"\x0freplaces_shared\x18\x03 \x01(\bR\x0ereplacesShared\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\fR\amachine\x12\x1b\n" +
-	"\thost_name\x18\x05 \x01(\tR\bhostName\"\xbe\x01\n" +
+	"\thost_name\x18\x05 \x01(\tR\bhostName\x12\x16\n" +
+	"\x06agents\x18\x06 \x03(\tR\x06agents\"\xbe\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1b\n" +

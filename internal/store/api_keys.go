@@ -76,6 +76,10 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	if err != nil {
 		return nil, invalid(err)
 	}
+	agents, err := parseLocators(call.Msg.Agents)
+	if err != nil {
+		return nil, err
+	}
 	sum := sha256.Sum256(call.Msg.PublicKey)
 	op := &state.Admit{Name: call.Msg.Name, Key: string(sum[:16])}
 	member, _ := rpc.MemberCaller(ctx)
@@ -102,6 +106,9 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	o, err := s.submitOnce(ctx, 0, op, func(m *state.Machine, _ state.Outcome) {
 		res.HostNameTaken = call.Msg.HostName != op.Name && m.Reserved(call.Msg.HostName)
 	})
+	if err == nil && o.Status == state.Committed && op.Invited == 0 && len(agents) > 1 && s.clusterVersion() >= version.V6 {
+		o, err = s.submitOnce(ctx, 0, &state.EndShared{At: op.From, Changed: agents}, nil)
+	}
 	if res.Result = result(o); err == nil && o.Status == state.Committed {
 		res.KeysFile, res.AuthoritiesFile = issuer.KeysFile(), issuer.AuthoritiesFile()
 		res.Chain, err = issuer.Certify(cluster.Member{Name: op.Name, Stamp: op.Stamp()}, key)

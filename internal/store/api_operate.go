@@ -27,15 +27,9 @@ func (s service) RetireHosts(ctx context.Context, call *connect.Request[perchv1.
 }
 
 func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.ReconcileRequest]) (*connect.Response[perchv1.ReconcileResponse], error) {
-	if len(call.Msg.Ask) > state.MaxBulk {
-		return nil, invalid(errors.New("too many nodes are named"))
-	}
-	ask := make([]addr.Locator, len(call.Msg.Ask))
-	for i, text := range call.Msg.Ask {
-		var err error
-		if ask[i], err = parseLocator(text); err != nil {
-			return nil, err
-		}
+	ask, err := parseLocators(call.Msg.Ask)
+	if err != nil {
+		return nil, err
 	}
 	res := new(perchv1.ReconcileResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
@@ -132,4 +126,17 @@ func changeOutcome(err error) state.Outcome {
 		return state.Refusal(state.WrongState, "%s", detail)
 	}
 	return state.Outcome{Status: state.Unknown, Detail: "the leader changed, another change took this one's place, or the new members have not confirmed it"}
+}
+
+func parseLocators(texts []string) (nodes []addr.Locator, err error) {
+	if len(texts) > state.MaxBulk {
+		return nil, invalid(errors.New("too many nodes are named"))
+	}
+	nodes = make([]addr.Locator, len(texts))
+	for i, text := range texts {
+		if nodes[i], err = parseLocator(text); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
 }

@@ -35,6 +35,8 @@ type diskQueue struct {
 	// others need to compare that log, but not its vote. So until it starts Raft the replica keeps its promises in memory.
 	// If it forgets them, it returns under yet another id, and no era that it agreed to end can count on it.
 	full bool
+	// noRoom is the same failure under a proven id, until reviewProof has decided.
+	noRoom error
 
 	dirty   bool // Core.saved or the entries must be written
 	rewrite bool // Core.base has changed

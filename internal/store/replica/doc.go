@@ -22,7 +22,7 @@
 //     replica; at most f bad disks.
 //   - The same, and one never returns: It waits, and "perch status" names the replica. This needs an empty replica
 //     at that address, or a vouch.
-//   - The same, and one's disk is full: Its log is compared with the rest, who start without it. It exits until it
+//   - The same, and one's disk is full, rebooted or not: Its log is compared with the rest, who start without it. It exits until it
 //     has room. This needs a majority with room.
 //   - More than f disks are visibly bad, or a router has seen a revision that no log has: It waits, and "perch
 //     status" says which. This needs a better disk, or a vouch.

@@ -158,6 +158,37 @@ func TestAReplicaWithNoRoomForItsLogKeepsNobodyWaitingAfterAPowerCut(t *testing.
 	}
 }
 
+func TestAReplicaWithNoRoomKeepsNobodyWaitingThoughItHasNotRebooted(t *testing.T) {
+	for _, rebooted := range []int{1, 2} {
+		w, odd, followers := runningWorld(t, 3)
+		old := followers[0].data.Clone()
+		followers[1].cut = true
+		w.commit()
+		crash(odd)
+		powerOff(followers[:rebooted]...)
+		followers[0].data, followers[1].cut, odd.brimful = old, false, true // it alone has the last commit
+		start(odd)
+		start(followers[:rebooted]...)
+		w.commit()
+		crash(odd)
+		odd.brimful = false
+		start(odd)
+		w.wantMembers(w.nodes...)
+	}
+}
+
+func TestReplicasWhoseDisksFillTogetherKeepTheirProofs(t *testing.T) {
+	w, _, followers := runningWorld(t, 3)
+	crash(w.nodes...)
+	followers[0].brimful, followers[1].brimful = true, true
+	start(w.nodes...)
+	w.run(10 * time.Second)
+	crash(w.nodes...)
+	followers[0].brimful, followers[1].brimful = false, false
+	start(followers...)
+	w.commit()
+}
+
 // Any number of disks may be full after a power cut, and their replicas forget their promises whenever they are killed.
 func TestSimulationWithFullDisks(t *testing.T) {
 	t.Parallel()
@@ -181,6 +212,34 @@ func TestSimulationWithFullDisks(t *testing.T) {
 				c.after(c.upTo(3500*time.Millisecond), cut)
 			}
 			c.after(time.Second, cut)
+			c.storm()
+		})
+	}
+}
+
+func TestSimulationWithFullDisksAndSomeReboots(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newChaos(newWorld(t, seed, 3+2*int(seed%2)))
+			var fill func()
+			fill = func() {
+				for _, n := range c.nodes {
+					if n.brimful = false; c.healed {
+						continue
+					}
+					if crash(n); c.rng.IntN(2) == 0 {
+						powerOff(n)
+					}
+					n.brimful = c.rng.IntN(3) == 0
+				}
+				if !c.healed {
+					c.reviveSoon(c.nodes...)
+					c.after(c.upTo(3500*time.Millisecond), fill)
+				}
+			}
+			c.after(time.Second, fill)
 			c.storm()
 		})
 	}

@@ -124,6 +124,10 @@ func (c *Core) Vouch(now time.Time) error {
 }
 
 func (c *Core) recover() {
+	if c.disk.noRoom != nil {
+		c.reviewProof()
+		return
+	}
 	r := &c.recovery
 	leads := c.role == raft.StateLeader
 	if c.phase == running && c.misplaced() {

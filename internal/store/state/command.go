@@ -84,6 +84,7 @@ const (
 	opRecallKeys
 	opSetPeering
 	opSetZone
+	opEndShared // needs edition 4
 )
 
 var newOp = [...]func() Op{
@@ -135,6 +136,7 @@ var newOp = [...]func() Op{
 	opRecallKeys:    func() Op { return new(RecallKeys) },
 	opSetPeering:    func() Op { return new(SetPeering) },
 	opSetZone:       func() Op { return new(SetZone) },
+	opEndShared:     func() Op { return new(EndShared) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are
@@ -198,7 +200,9 @@ func (o Origin) Command(key Key, op Op, names ...string) (Command, error) {
 	}
 	c.encoded = c.frame(make([]byte, 0, len(body.out)+24), byte(op.opcode()), body.out)
 	c.needs = max(body.needs, edition2)
-	if op.opcode() > opRaiseVersion {
+	if op.opcode() >= opEndShared {
+		c.needs = edition4
+	} else if op.opcode() > opRaiseVersion {
 		c.needs = edition3
 	}
 	return c, nil

@@ -341,12 +341,33 @@ func (op *Admit) changeOver(m *Machine, v member) Outcome {
 			m.edit(h, func() { h.Member = op.Name })
 		}
 	}
-	// Another host there may have a cluster directory of its own, in which this changes nothing.
-	mayShare := func(h *Host) bool {
-		return !h.Retired && ipOf(h.Locator) == ipOf(op.From) && (!h.Off || h.Member == "") && !m.Reserved(h.Name)
+	if m.edition >= edition4 {
+		(&EndShared{At: op.From}).apply(m, request{})
 	}
-	if m.edition >= edition4 && !slices.ContainsFunc(m.hosts, mayShare) {
-		m.setShared(ipOf(op.From), false)
+	return Outcome{Status: Committed}
+}
+
+// EndShared follows a change-over, and ends the shared certificate at its address. That stays if another host there may
+// have a cluster directory of its own.
+type EndShared struct {
+	At      addr.Locator
+	Changed []addr.Locator // the hosts that are known to run on the directory which changed over
+}
+
+func (*EndShared) opcode() opcode { return opEndShared }
+func (*EndShared) check() error   { return nil }
+
+func (op *EndShared) code(c *codec) {
+	number(c, &op.At)
+	list(c, &op.Changed, number)
+}
+
+func (op *EndShared) apply(m *Machine, _ request) Outcome {
+	mayShare := func(h *Host) bool {
+		return !h.Retired && ipOf(h.Locator) == ipOf(op.At) && (!h.Off || h.Member == "") && !m.Reserved(h.Name) && !slices.Contains(op.Changed, h.Locator)
+	}
+	if !slices.ContainsFunc(m.hosts, mayShare) {
+		m.setShared(ipOf(op.At), false)
 	}
 	return Outcome{Status: Committed}
 }

@@ -263,6 +263,13 @@ func (w *Writer) confirm(state State) error {
 	return err
 }
 
+// Disown makes the log unproven at the next start. It may follow a Rewrite that found no room.
+func (w *Writer) Disown() error {
+	w.mark.id = 0
+	_, err := w.markFile.WriteAt(w.mark.encode(), 0)
+	return err
+}
+
 // Close closes the files and unlocks the directories.
 func (w *Writer) Close() error {
 	var err error
