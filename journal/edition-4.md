@@ -10,3 +10,6 @@ and so would a fixed one that replays a log of 0.5.
 | **A new log edition** | **Chosen.** The old rules stay behind tests of the edition, until `perch upgrade finish`. |
 
 No datagram changed. So this release still runs beside 0.4 as well as 0.5, and `tests/upgrade` plays both.
+
+Rules that changed after a build with this edition had been published are marked as amended, and `EndShared` is a new operation. So that build's logs replay as they did.
+It cannot run as a replica beside later ones.

@@ -19,7 +19,7 @@ At 4.5 Gbit/s a full packet passes every 2.4 µs, so that is 0.5%. It is far bel
 ## Numbers for names
 
 A counter in the store was the obvious way. But a restored store would give a number again, to another tenant, while hosts still run the first one's tasks. So the number is a hash of the name, of 32 bits,
-and the store refuses a name whose hash is taken. One case is left: a restored store cannot refuse a name that collides with one which only a silent host knows.
+and the store refuses a name whose hash is taken. A restored store [takes no new name](bugs/restored-store-joined-tenants.md) while a host is awaited.
 
 ## Peerings
 

@@ -15,3 +15,4 @@
 **Cost.** Such a DEL or GC takes 3 s more if an address cannot reach the store.
 
 **Left, by argument only.** The task still stays if the agent's address is not up yet, or gets no answer in 3 s while the route's address then does.
+That was [mended later](cni-del-succeeds-and-leaves-its-task.md).

@@ -13,3 +13,4 @@
 **Cost.** None with a usable configuration.
 
 **Left,** by argument. After a reboot there is no record, so such a DEL still succeeds and leaves a lost task.
+That was [mended later](cni-del-succeeds-and-leaves-its-task.md).

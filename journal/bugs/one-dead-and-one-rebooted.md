@@ -19,6 +19,10 @@ have expired, as far as it knows. With an even number of replicas, one more coul
 
 **Tests.** `TestField14Amnesia` plays the second run, and `TestTrapUnprovenVoteIsVoid` its like for a vote.
 
-**A full disk that has not rebooted** also counts as absent, and that much could be cured. It was worked through, and not built. Such a replica may promise in memory only once its id can never return, so it would have to give up its proof first.
-Doing so at its start would stop a store that freeing the disk mends today, namely one with a second replica dead. Doing so only on agreeing to an era avoids that, but replicas' disks tend to fill together. They would then all give up their proofs,
-and need everybody back where a majority is enough today. Each trades one wait for another in the code that guards commits, and freeing the disk ends this one.
+**A second reading** of this argument, by someone who did not write it, found it sound for the replicas alone. "Routers do not help" is true of routers as they are. Routers that had to confirm each commit could clear B's log,
+but then a replica and the routers dying together would stop the store: had A and B gone on committing there, B, C and the routers could later see just what they see here. So one wait or the other remains.
+
+**A full disk that had not rebooted** also counted as absent, and is mended. Such a replica may promise in memory only once its id can never return, so it must give up its proof first.
+Doing so at every start would stop a store that freeing the disk mends, and disks tend to fill together. So it listens for 2 s. It gives the proof up only if all are present, the rest can elect nobody,
+and either a majority have room or its own id would not help. Otherwise it exits with its proof, as before but up to 2 s later.
+`TestAReplicaWithNoRoomKeepsNobodyWaitingThoughItHasNotRebooted` shows it. `TestReplicasWhoseDisksFillTogetherKeepTheirProofs` and `TestSimulationWithFullDisksAndSomeReboots` guard it.

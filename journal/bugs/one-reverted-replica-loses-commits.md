@@ -1,12 +1,16 @@
-# A replica that is reverted with its memory can hide commits (open)
+# A replica that was reverted with its memory hid commits
 
 **Found by** a reading of the project's own records.
 
-**How it shows.** A and the leader commit while C is down. A's machine is reverted, with its memory, and the leader is cut off. A and C then serve without those commits.
-The store halts when the old leader or a router that is ahead is heard, and that leader's log is kept.
+**How it showed.** A and the leader commit while C is down. A's machine is reverted, with its memory, and the leader dies. A and C then served without those commits.
 
-**Cause.** A and C see exactly what they would if A had only been paused and the leader had died before those commits. There a majority must serve.
+**Cause.** Only a replica that had heard more from A could show the revert, and C had not.
 
-**What was tried.** Only the simulated case was run; no fix was built. It needs a witness outside the replicas before each confirmation, or the hypervisor's word of a revert.
+**Fix.** C now shows it by [A's uptime](../reverted-replicas.md), which has the options and the cost.
 
-**Test.** `TestARevertedReplicaMakesNoMajorityWithOneThatLags` is expected to fail.
+**Tests.** `TestAReplicaThatLagsShowsAnotherThatItWasReverted` and `reverted-replica-meets-one-that-lags`, which fails on 0.5. A time namespace stands for the revert; no virtual machine was used.
+`TestDriftAndOutagesCostNoReplicaItsID` and `TestMachinesThatWerePausedNeedNoVouch` guard against false alarms.
+
+**What stays open, and cannot be cured.** The uptime may not show the revert: the hypervisor sets that clock forward, or the loss is within the second of slack and the drift since C last heard of A.
+A and C then have the same bytes, messages and clocks as if A's process had been paused and the leader had died before those commits. There a majority must serve, so it serves here.
+The store halts when the old leader, or a router or host that is ahead, is heard. `TestARevertedReplicaMakesNoMajorityWithOneThatLags` is expected to fail.

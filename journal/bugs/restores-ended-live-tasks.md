@@ -23,7 +23,7 @@
 | Drop a stranger's copy | If the routers missed a real timeline, that copy is a confirmed restart. |
 
 The first attempt also held a stranger back for a host that had never answered. `answering-host-is-called-silent` then failed: that host was dead, and the stranger's copy
-was the real restart. The store cannot tell that from a rehearsal beside a paused host, so there the later copy still wins.
+was the real restart. The store cannot tell that from a rehearsal beside a paused host, so there [the task now waits](rehearsals-copy-beats-a-paused-host.md).
 
 **Cost.** These are rules of the log, so they begin with [cluster version 0.6](../edition-4.md). A restore with no router's table takes one more command.
 A router's outline grows by two numbers for each host.

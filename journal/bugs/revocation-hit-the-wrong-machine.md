@@ -19,5 +19,4 @@ At first the join's new fields were also sent to a leader of 0.5, which refused 
 **Tests.** The scripts, `TestEachDirectoryOfAMachineChangesOverAndEndsWithIt`, `TestARevocationSparesAnotherMachineThatJoinedAtItsAddress`, `TestARecalledRevocationSparesTheSuccessorThatItSparedBefore`,
 `TestALaterJoinKeepsTheHostsNameOnlyIfItIsStillTheMachines` and `TestAJoinKeepsItsKeyUntilItEndsAndThenRenews`.
 
-**Cost.** A repeated join needs the store. The store cannot tell whether two hosts of a machine have one directory. If they do, and it changes over after a revocation,
-`host.pem` works at that address until the next revocation, as in 0.5.
+**Cost.** A repeated join needs the store. The fix for the second agent brought back [another bug](shared-certificate-outlives-a-change-over-of-two-hosts.md).

@@ -1,6 +1,6 @@
 # A request with an undated id takes effect again after a restore
 
-It is open (`undated-request-repeats-after-a-restore`). The release has it too, and its manual says so.
+The script is `undated-request-repeats-after-a-restore`.
 
 **How it shows.** A JSON client creates a task under an id of its own, after the backup. The store is restored, the client repeats the request, and there are two tasks.
 
@@ -13,3 +13,7 @@ X then arrives: it must do nothing in the first, and is a new request in the sec
 To be right, that must last for the ten minutes that an id is good for. Programs written for the release date no ids, so they could not restart lost tasks for ten minutes after every restore or vouch. It was left out.
 
 **Dropped on paper: keep the ids on the routers.** Every write would need an entry in the feed, and would have to wait for a router before it is confirmed. It would still fail when the routers' tables are lost with the store.
+
+**Later.** Both are now held back for those ten minutes. An undated id that is repeated after them takes effect again (undated-request-repeats-after-ten-minutes), as it would with no restore,
+and no more is promised. But the Go client adds a date to a caller's id, and the command advises repeating that. Dated in the ninth minute and repeated in the eleventh, it was carried out.
+An independent test of the fixes gave that lead. Such an id now keeps the answer that it had when it was dated: `TestAnIDThatWasDatedJustAfterARestoreIsNeverCarriedOut`.

@@ -1,0 +1,14 @@
+# `host.pem` outlived the change-over of two hosts in one directory
+
+**Found by** reading the [fix that brought it back](revocation-hit-the-wrong-machine.md), and then run.
+
+**How it showed.** After a revocation, a machine with two agents changed over. A stolen `host.pem` still registered a host at its address.
+
+**Cause.** The store could not tell whether the second host had a directory of its own.
+
+**Fix.** Each agent locks a byte of its directory, numbered by its locator. The join reads the locks, and the store ends the certificate if they cover its hosts at that address.
+A file was rejected on paper: it would outlive its agent, and the directory may be read-only. An agent that is stopped during the join still keeps the certificate alive, until the next revocation.
+
+**Tests.** `TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate` and `shared-certificate-outlives-a-change-over-of-two-hosts`.
+
+**Cost.** A field in `JoinRequest`, and an operation of cluster version 0.6.
