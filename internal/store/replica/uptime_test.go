@@ -9,13 +9,13 @@ import (
 // A crystal is the uptime of a node's machine.
 type crystal struct {
 	lost time.Duration
-	ppm  time.Duration // by which it is fast
+	ppm  int64 // by which it is fast
 }
 
 func timedWorld(t *testing.T) (w *world, leader *node, followers []*node) {
 	w = newWorld(t, 1, 3)
 	for i, n := range w.nodes {
-		n.crystal = &crystal{lost: -time.Duration(i+1) * time.Hour, ppm: 200 * time.Duration(i-1)}
+		n.crystal = &crystal{lost: -time.Duration(i+1) * time.Hour, ppm: 200 * int64(i-1)}
 	}
 	start(w.nodes...)
 	w.commit()
@@ -25,7 +25,7 @@ func timedWorld(t *testing.T) (w *world, leader *node, followers []*node) {
 
 func (n *node) uptime() time.Duration {
 	passed := n.w.now.Sub(dawn)
-	return passed + passed/1e6*n.crystal.ppm - n.crystal.lost
+	return passed + time.Duration(passed.Milliseconds()*n.crystal.ppm) - n.crystal.lost
 }
 
 func TestAReplicaThatLagsShowsAnotherThatItWasReverted(t *testing.T) {
