@@ -26,7 +26,7 @@ func (r *rig) sendOutside(protocol byte, text string) {
 }
 
 // withGateways has the mover and a third task play two gateways. heard tells which got a text.
-func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locator, times int)) {
+func withGateways(t *testing.T, whileParked ...wire.Order) (r *rig, heard func(text string) (at addr.Locator, times int)) {
 	t.Helper()
 	r = newRig(t)
 	r.order(hostB, wire.Order{Op: wire.OpStart, Task: third})
@@ -47,6 +47,9 @@ func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locato
 	if !port.Parked() {
 		t.Fatal("the packet that waits is not reported")
 	}
+	for _, o := range whileParked {
+		r.order(hostC, o)
+	}
 	all := []netip.Prefix{netip.MustParsePrefix("::/0")}
 	for range 2 { // a first choice takes two answers
 		r.inject(router1, hostC, &wire.Gateways{List: []wire.Gateway{
@@ -57,6 +60,13 @@ func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locato
 		t.Fatal("a packet is still reported to wait")
 	}
 	return r, heard
+}
+
+func TestAParkedPacketOutlivesItsTask(t *testing.T) {
+	_, heard := withGateways(t, wire.Order{Op: wire.OpStop, Task: addr.Mapping{ID: peer.ID, Version: 30, Epoch: 2}})
+	if _, times := heard("first"); times != 1 {
+		t.Errorf("it arrived %d times", times)
+	}
 }
 
 func TestPacketsWaitForTheGatewaysAndLeaveASilentOne(t *testing.T) {

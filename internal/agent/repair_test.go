@@ -181,3 +181,39 @@ func TestNoPacketIsRegisteredUntilTheClusterVersionAllows(t *testing.T) {
 		t.Error("release 0.4 could not have read the packets")
 	}
 }
+
+// inward returns the payload of an outsider's segment, with timestamps.
+func inward(text string) string {
+	header := [wire.OutsideHeader + 32]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward)}
+	copy(header[wire.OutsideHeader+12:], "\x80\x10\x00\x00\x00\x00\x00\x00"+timestamps)
+	return string(header[:]) + text
+}
+
+const timestamps = "\x01\x01\x08\x0a"
+
+func TestAnOutsidersRepairedSegmentShowsNoOldClock(t *testing.T) {
+	r := trustingRig(t)
+	r.loseFirst(1, "lost")
+	r.say(inward("lost"))
+	r.say(inward("next"))
+	r.run(50 * time.Millisecond)
+	if lost, timed := r.heard(mover, "lost"), r.heard(mover, timestamps); lost != 1 || timed != 1 {
+		t.Errorf("it came %d times, and %d segments had timestamps", lost, timed)
+	}
+}
+
+func TestAnOutsidersSegmentIsRepairedThoughThousandsOvertakeIt(t *testing.T) {
+	r := trustingRig(t)
+	r.loseFirst(1, "lost")
+	r.say(inward("lost"))
+	for range 10_000 {
+		r.say("x")
+	}
+	for range 10 {
+		r.say(inward("next"))
+		r.run(10 * time.Millisecond)
+	}
+	if n := r.heard(mover, "lost"); n != 1 {
+		t.Errorf("it came %d times", n)
+	}
+}

@@ -12,4 +12,5 @@
 
 **Cost.** One more local call for each such deletion. Not timed.
 
-**Left,** by argument. `perch task delete` and Go tasks do not wait, and nobody waits for a packet that the agent has yet to read from the device.
+**`perch task delete` and Go tasks did not wait** (last-datagram-dies-with-its-task), as a reading of this file found, and a freeze dropped such a packet too. The agent now sends what was parked whatever has become of its task,
+unless a move has committed since. `TestAParkedPacketOutlivesItsTask` failed before. A packet that is still in the task's own device ends with the task, as one in a machine's queue does when it is switched off.

@@ -182,7 +182,7 @@ func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {
 	return p.task.slot.Congestion(now, to)
 }
 
-// Parked reports whether packets of the task wait for the routers to name the gateways. They are lost if it stops.
+// Parked reports whether packets of the task wait for the routers to name the gateways.
 func (p *Port) Parked() bool { return p.task.slot.Parked() }
 
 // AskDNS puts a DNS query to the routers. It calls answer once at most, where Deliver would be called, and only while the

@@ -66,7 +66,7 @@ func (t *slot) unpark(now time.Time) {
 	for _, payload := range all {
 		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, t.tenant, wire.Outsider(payload)); {
 		case to != 0 && final:
-			t.Send(now, to, payload)
+			t.sendParked(now, to, payload)
 		case !final && waited < retryFor:
 			p.add(payload)
 		default:
@@ -82,6 +82,16 @@ func (t *slot) unpark(now time.Time) {
 		return
 	}
 	l.timers.Set(&p.timer, now.Add(max(parkPoll, waited/4)))
+}
+
+// sendParked sends a payload even if its task has been frozen, or has ended, since it was sent. Once a move has committed,
+// the gateway would take the packet to show that the task is back here.
+func (t *slot) sendParked(now time.Time, to addr.ID, payload []byte) {
+	if !t.present() && t.mapping.Locator != t.lane.path.self {
+		t.drop(DropNotRunning)
+		return
+	}
+	t.launch(now, to, payload, false)
 }
 
 // divert takes a flight that a gateway has not echoed to the next gateway, and reports whether any was left.

@@ -86,7 +86,8 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 		p.sizing.confirm(m)
 	}
 	l.takeEcho(now, p, m)
-	if m.Registered {
+	// One that the window has passed may never have been delivered. Without a receipt, a gateway gives it a new number.
+	if m.Registered && (m.Number > p.window.floor || wire.WayOf(m.Payload) != wire.Inward) {
 		l.sign(now, p, m.Number)
 	}
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/task/segment"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
@@ -63,7 +64,12 @@ func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
 	case r.full():
 		packetPool.Put(r.remove(0))
 	}
-	r.add(newPacket(now, m))
+	c := newPacket(now, m)
+	// Linux would drop this copy for its old clock, once the sender has repeated an earlier segment. No agent resends for an outsider.
+	if wire.WayOf(c.payload) == wire.Inward {
+		segment.HideTimestampsOf(c.payload[wire.OutsideHeader:])
+	}
+	r.add(c)
 	return true
 }
 
@@ -251,10 +257,12 @@ func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 		packetPool.Put(c)
 	case now.Sub(c.sent) >= renumberAfter: // an outage has ended
 		l.renumber(now, r.peer, c)
-	case l.repairs.spend(now):
-		l.repeat(now, r, c, 0)
-	default:
+	case !l.repairs.spend(now):
 		packetPool.Put(c)
+	case c.repairs > 1 && wire.WayOf(c.payload) == wire.Inward: // a gateway's many senders soon move a window past a number
+		l.renumber(now, r.peer, c)
+	default:
+		l.repeat(now, r, c, 0)
 	}
 }
 

@@ -158,6 +158,23 @@ func (s Segment) RaiseTimestamp(clock uint32) {
 // so its checksum stays right, even if it is unfinished.
 func (s Segment) HideTimestamps() Segment { return s.hide(s.timestampsAt()) }
 
+// HideTimestampsOf is HideTimestamps for TCP without an IP header. It leaves a SYN alone, whose option turns them on.
+func HideTimestampsOf(tcp []byte) {
+	if s := (Segment{Packet: tcp}); len(tcp) >= tcpHeader && s.dataAt() <= len(tcp) && !s.Has(SYN) {
+		s.HideTimestamps()
+	}
+}
+
+// SentAt is Timestamp, even if that has been hidden.
+func (s Segment) SentAt() (clock uint32, ok bool) {
+	at := s.optionAt(optionUnknown, 10)
+	if at == 0 {
+		return s.Timestamp()
+	}
+	low := (uint32(be.Uint16(s.Packet[at+4:])) + (optionUnknown-optionTimestamps)<<8) % 0xffff
+	return uint32(be.Uint16(s.Packet[at+2:]))<<16 | low, true
+}
+
 // HideSACK does the same to a selective acknowledgement.
 func (s Segment) HideSACK() Segment { return s.hide(s.optionAt(optionSACK, 34)) }
 

@@ -17,6 +17,18 @@ func sum(s Segment) (total int) {
 	return (total + protocolTCP + len(s.Packet) - s.at) % 0xffff
 }
 
+func TestAHiddenClockCanStillBeRead(t *testing.T) {
+	for _, clock := range []uint32{1, 0x1234f500, 0x12340001, 0x7ffffffe} {
+		s, _ := header.Build().Echoing(9)
+		s.RaiseTimestamp(clock)
+		HideTimestampsOf(s.Packet[ipHeader:])
+		_, shown := s.Timestamp()
+		if got, ok := s.SentAt(); shown || !ok || got != clock || sum(s) != 0 {
+			t.Errorf("%#x became %#x in %x", clock, got, s.Packet)
+		}
+	}
+}
+
 func FuzzSegment(f *testing.F) {
 	f.Add(header.Build(bytes.Repeat([]byte{0xfe}, 101)...).Packet)
 	for nops := range 3 { // an option at an odd offset too
@@ -28,6 +40,7 @@ func FuzzSegment(f *testing.F) {
 		f.Add(slices.Concat(p[:6], []byte{60}, p[7:ipHeader], []byte{protocolTCP, 0, 1, 4, 0, 0, 0, 0}, p[ipHeader:]))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
+		HideTimestampsOf(bytes.Clone(packet))
 		s, ok := Parse(bytes.Clone(packet))
 		if !ok || len(packet) > 1<<16 {
 			return

@@ -44,7 +44,7 @@ func findOverdue(held iter.Seq[[]byte], flowFor func(segment.Segment) flow) map[
 			continue
 		}
 		f := flowFor(s)
-		clock, timed := s.Timestamp()
+		clock, timed := s.SentAt()
 		o, known := all[f]
 		switch {
 		case s.Has(segment.SYN|segment.RST) || known && timed != o.timed:
@@ -98,7 +98,7 @@ func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
 		}
 		return o.passed || s.Bare()
 	}
-	clock, timed := s.Timestamp()
+	clock, timed := s.SentAt()
 	if !timed || segment.Before(o.last, clock) {
 		o.passed = true
 		w.overdue[f] = o
