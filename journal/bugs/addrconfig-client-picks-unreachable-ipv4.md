@@ -1,8 +1,8 @@
-# `AI_ADDRCONFIG` puts an unreachable IPv4 address first (open)
+# `AI_ADDRCONFIG` puts an unreachable IPv4 address first (open for `/etc/hosts`)
 
 **Found by** an independent test of the fix for `ipv4-client-finds-no-name-with-addrconfig`, which caused it.
 
-**How it shows.** Behind a gateway for IPv6 alone, a client that tries only the first address of a name with both kinds gets ENETUNREACH (`addrconfig-client-picks-unreachable-ipv4`).
+**How it showed.** Behind a gateway for IPv6 alone, a client that tries only the first address of a name with both kinds gets ENETUNREACH (`addrconfig-client-picks-unreachable-ipv4`).
 
 **Cause.** A task has default routes of both families, whatever gateways pass, and glibc prefers IPv4 to a global address that it would call from a unique local one.
 In 0.5 the flag hid that, by hiding all IPv4.
@@ -17,7 +17,13 @@ In 0.5 the flag hid that, by hiding all IPv4.
 
 That only moves the harm, to clients without the flag behind a gateway for IPv4 alone, which get the right address first in 0.5. It was not kept.
 
-**Choice.** The earlier fix stays, because its bug was worse. An IPv4 client with the flag found no name at all, in any cluster. This one needs a gateway without IPv4 and a client that
-tries one address, and without the flag that client gets IPv4 first in 0.5 too.
+**Fix, for DNS.** A resolver sorts last an address to which there is no route. So before the agent hands over an answer, it gives each IPv4 address in it that no gateway passes a `throw` route, for a second.
+No move copies those, and the next agent clears any that are left. Addresses that go by another interface are left alone.
 
-**Not tried.** Make a task's routes follow the gateways' prefixes. glibc sorts an address with no route last.
+Two other designs were not built. Routes that always follow the gateways would make every idle host ask the routers. Leaving such records out of the answer would be a wrong answer.
+
+**Tests.** `lookup-puts-unreachable-ipv4-first`, which failed before, `TestAGatewayForIPv6LeavesIPv4Unserved`, `TestADeadEndDoesNotLast` and `TestTheAgentsDeadEndsAreNotCopied`.
+
+**Cost.** On an idle host such a lookup waits for the routers to name the gateways, for 0.2 s at most, as the first packet did before. A new gateway may go unused for those addresses for 1.25 s.
+
+**What is left.** The agent does not see a name from `/etc/hosts` or another resolver, so the first script still fails.

@@ -1,8 +1,8 @@
-# A sender beyond a gateway can sleep after its peer's agent was paused
+# A sender beyond a gateway slept after its peer's agent was paused
 
-**Found by** an independent check of clients' requests under faults. It is **not fixed**.
+**Found by** an independent check of clients' requests under faults.
 
-**How it shows.** `tcp-beyond-a-gateway-sleeps` failed in 1 run of 13, with a wait of 6.6 s. The sender has [measured the pause](tcp-sleeps-after-a-paused-agent.md), and then lacks an acknowledgement of its last segment.
+**How it showed.** `tcp-beyond-a-gateway-sleeps` failed in 1 run of 13, with a wait of 6.6 s. The sender has [measured the pause](tcp-sleeps-after-a-paused-agent.md), and then lacks an acknowledgement of its last segment.
 The gateway should repair that loss.
 
 **Attempts,** with `LOSS=30000`, four runs at a time on a busy machine:
@@ -18,5 +18,15 @@ The gateway should repair that loss.
 
 Only the larger store was kept (`TestAGatewayRepairsManyOutsidersSegmentsAfterAnOutage`). It costs up to 12 MB for each of a gateway's queues.
 
-**Leads.** In one failed run, lost segments waited for seconds at 8 repairs in each 200 ms. And in every run the server's kernel dropped hundreds of segments for their old timestamps, as a repaired one may have.
-A cure may have to hide the pause from the sender, as is done for a freeze.
+**Causes.** A build that logged each segment that a gateway gave up showed that the sleepers' were not among them. They had been repaired, in vain:
+
+1. The copy had its first timestamp, and the server's kernel dropped about 300 segments a run as too old. With `LOSS=30000`, 6 runs of 16 failed, and none of 20 once the copy hid its timestamps.
+2. A gateway's many senders soon move the receiver's window past a number. The copy was then refused, and yet got a receipt. One of those 20 runs waited 1.8 s for that.
+
+A wrong guess was that repairs queued behind each other, at 8 for each wait. Each receipt releases 8 more.
+
+**Fix.** A gateway keeps its copy without timestamps. A copy that the window has passed gets no receipt, and the next has a new number. The earlier trial of that showed nothing, since the first cause hid it.
+
+**Tests.** `TestAnOutsidersRepairedSegmentShowsNoOldClock` and `TestAnOutsidersSegmentIsRepairedThoughThousandsOvertakeIt` failed before.
+
+**Cost.** A task may get an outsider's segment twice if two receipts are lost. Linux cannot check a repaired segment's age.
