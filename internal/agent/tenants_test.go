@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -69,6 +70,27 @@ func TestAFloodIsHeldBackWithoutItsTasksTCP(t *testing.T) {
 	}
 	if passed := bytes.Count(gateway.state, []byte("<>")); task.rests > 0 || passed > 39_000 {
 		t.Errorf("its device had %d rests, and %d datagrams passed", task.rests, passed)
+	}
+}
+
+func TestAFloodOfFragmentsLosesWholeDatagrams(t *testing.T) {
+	const datagrams, fragments = 1000, 30 // in 2 s
+	r, gateway, task := withTenants(t)
+	for i := range datagrams {
+		r.say("?")
+		for offset := range byte(fragments) {
+			payload := append(datagramOutside(wire.Outward)[:wire.OutsideHeader], udp, 0, offset, 1)
+			payload[6] = 44
+			task.port.Send(r.now, gateway.port.ID(), fmt.Append(payload, "<", i, ">"))
+		}
+		r.run(2 * time.Millisecond)
+	}
+	arrived := map[int]int{}
+	for i := range datagrams {
+		arrived[bytes.Count(gateway.state, fmt.Append(nil, "<", i, ">"))]++
+	}
+	if passed := arrived[fragments] * fragments; task.rests > 0 || len(arrived) != 2 || passed < 10_000 || passed > 15_000 {
+		t.Errorf("its device had %d rests, and datagrams arrived with so many fragments: %v", task.rests, arrived)
 	}
 }
 

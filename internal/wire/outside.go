@@ -54,5 +54,23 @@ func OutsideTCP(payload []byte) bool {
 	return payload[protocolAt] == tcp
 }
 
+// Fragment reports whether a payload is a fragment of an IP packet, and whether others come before it.
+func Fragment(payload []byte) (is, later bool) {
+	const fragment, offsetAt = 44, 2
+	next, start := nextHeaderOf(payload)
+	if len(payload) < start+offsetAt+2 || !IsIP(payload) || payload[next] != fragment {
+		return false, false
+	}
+	return true, payload[start+offsetAt] != 0 || payload[start+offsetAt+1]>>3 != 0
+}
+
+// nextHeaderOf returns where an IP payload names its next header, and where that starts.
+func nextHeaderOf(payload []byte) (next, start int) {
+	if WayOf(payload) != Between {
+		return protocolAt, OutsideHeader
+	}
+	return markAt, protocolAt
+}
+
 // Outsider returns the outside address of a payload that is Outward or Inward.
 func Outsider(payload []byte) netip.Addr { return netip.AddrFrom16([16]byte(payload[outsiderAt:])) }

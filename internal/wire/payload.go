@@ -33,10 +33,7 @@ func NeedsAck(payload []byte) bool {
 // tcpOf returns the TCP segment in an IP payload, or nil.
 func tcpOf(payload []byte) []byte {
 	const tcp, shortestHeader = 6, 20
-	next, start := markAt, protocolAt
-	if WayOf(payload) != Between {
-		next, start = protocolAt, OutsideHeader
-	}
+	next, start := nextHeaderOf(payload)
 	if len(payload) < start+shortestHeader || payload[next] != tcp {
 		return nil
 	}

@@ -18,8 +18,11 @@ const (
 	// A flood is looked at once in floodBatch packets.
 	floodBatch = 16
 	floodRest  = floodBatch * time.Second / floodRate
-	// A rest would stall the task's TCP too. So while it has any, the excess is dropped instead, up to shedBatch in a floodRest.
+	// A rest would stall the task's TCP too, and a full device leaves no large datagram all its fragments. So while it has
+	// either, the excess is dropped instead, up to shedBatch in a floodRest.
 	shedBatch = 16 * floodBatch
+	// longestShed pays for the largest datagram.
+	longestShed = 8 * floodRest
 
 	// A tenant counts as using a host for crowdedFor after a packet. Its tasks say so once in attendEvery.
 	crowdedFor, attendEvery = 250 * time.Millisecond, 50 * time.Millisecond
@@ -55,17 +58,18 @@ func (a *attendance) note(tenant wire.Tenant, clock tick) (crowded bool) {
 
 // flood is a slot's part in that.
 type flood struct {
-	attendAt  tick
-	inThen    uint64 // its packets at the last attendance
-	outThen   uint64
-	harmUntil tick // its flood would harm another tenant
-	excess    int  // packets beyond what answers and floodRate excuse
-	sent      uint
-	drainedAt tick
-	tcpUntil  tick        // it has lately sent on a connection
-	shedUntil tick        // its flood is dropped
-	shed      int         // packets, since that began
-	attendee  wire.Tenant // as which it last attended, which varies only at a gateway
+	attendAt   tick
+	inThen     uint64 // its packets at the last attendance
+	outThen    uint64
+	harmUntil  tick // its flood would harm another tenant
+	excess     int  // packets beyond what answers and floodRate excuse
+	sent       uint
+	drainedAt  tick
+	awakeUntil tick        // it has lately sent on a connection, or a fragment
+	shedUntil  tick        // its flood is dropped
+	shed       int         // packets, since that began
+	shedFirst  bool        // it dropped the latest first fragment, and so drops the rest
+	attendee   wire.Tenant // as which it last attended, which varies only at a gateway
 }
 
 // attend reports whether the task has lately got many packets and sent few, on a host that another tenant uses.
@@ -103,7 +107,7 @@ func (t *slot) watchOut(now time.Time, p *peer, payload []byte) bool {
 		return true
 	}
 	if isTCP, opens := wire.OpensTCP(payload); isTCP && !opens || wire.WayOf(payload) != wire.Between && wire.OutsideTCP(payload) {
-		f.tcpUntil = clock + ticks(promise)
+		f.awakeUntil = clock + ticks(promise)
 		return true // one acknowledgement may be for hundreds
 	}
 	inbox, can := t.inbox.(Restable)
@@ -111,7 +115,14 @@ func (t *slot) watchOut(now time.Time, p *peer, payload []byte) bool {
 		return true
 	}
 	p.unrequited = min(p.unrequited+1, answerExcuses)
-	if clock < f.shedUntil && p.unrequited == answerExcuses {
+	fragment, later := wire.Fragment(payload)
+	sheds := clock < f.shedUntil && p.unrequited == answerExcuses
+	if later {
+		sheds = f.shedFirst
+	} else if fragment {
+		f.shedFirst, f.awakeUntil = sheds, clock+ticks(promise)
+	}
+	if sheds {
 		if f.shed++; f.shed == shedBatch {
 			inbox.Rest(now.Add(floodRest))
 		}
@@ -125,8 +136,10 @@ func (t *slot) watchOut(now time.Time, p *peer, payload []byte) bool {
 	f.excess, f.drainedAt = max(min(f.excess, mostExcess)-int(earned), 0), clock
 	switch {
 	case f.excess < floodGrace:
-	case clock < f.tcpUntil && clock >= f.shedUntil:
+	case clock < f.awakeUntil && clock >= f.shedUntil:
 		f.shedUntil, f.shed = clock+ticks(floodRest), 0
+	case later && clock < f.shedUntil && f.shedUntil < clock+ticks(longestShed): // whatever its task calls a fragment, a datagram must end
+		f.shedUntil += ticks(floodRest)
 	default:
 		inbox.Rest(now.Add(floodRest))
 	}

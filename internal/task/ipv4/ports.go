@@ -59,7 +59,7 @@ func (s *Stack) yields(me side, mine, theirs holder) bool {
 	case s.notes[me] != nil || sender != 0 && sender == mine.cookie:
 		return false
 	default:
-		return sender == theirs.cookie || theirs.claim == connected || s.notes[me.other()] != nil
+		return sender == theirs.cookie || theirs.claim == connected || s.notes[me.other()] != nil || me.four && s.earlier[me.flow]
 	}
 }
 
@@ -132,9 +132,14 @@ func (s *Stack) divert(f flow, opens bool) (to side, ok bool) {
 		return to, true
 	}
 	for _, away := range [...]side{{f, false}, {f, true}} {
-		if s.isShifted(away) && stays(away) {
-			return away.other(), true
+		if !s.isShifted(away) || !stays(away) {
+			continue
+		} else if f.protocol == unix.IPPROTO_UDP && s.holderOf(away.other()).claim == unclaimed && s.holderOf(away).claim == listening {
+			s.dropNote(away) // a server that is left alone on its port is called there
+			delete(s.answers, f)
+			return away, true
 		}
+		return away.other(), true
 	}
 	return to, false
 }

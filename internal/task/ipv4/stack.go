@@ -13,6 +13,7 @@ const (
 	// A UDP port may pass to a socket of the other family with no packet to show it, so the kernel is asked this often.
 	askAgainAfter  = 100 * time.Millisecond
 	mostRemembered = 1 << 15
+	mostEarlier    = 1 << 10
 
 	atTCPFlags, flagSYN, flagRST, flagACK = 13, 0x02, 0x04, 0x10
 )
@@ -26,6 +27,7 @@ type Stack struct {
 	find    func(protocol byte, local, remote netip.AddrPort) holder
 	spared  int // counts the spare ports that were tried
 	answers map[flow]answer
+	earlier map[flow]bool // the UDP flows on which the task last sent before it used IPv4
 	// sixes stands in for answers until the task uses IPv4. It has UDP ports.
 	sixes [8]struct {
 		port  uint16
@@ -108,6 +110,7 @@ func (s *Stack) Sent(b []byte, four, unsummed bool) bool {
 	if four {
 		s.Use()
 	} else if !s.Used() {
+		s.noteEarlier(b)
 		return true
 	}
 	p, _ := parse(b, false)
@@ -137,6 +140,22 @@ func (s *Stack) Sent(b []byte, four, unsummed bool) bool {
 		s.remember(f, answer{four: four})
 	}
 	return true
+}
+
+// noteEarlier asks the kernel nothing, since most tasks never use IPv4.
+func (s *Stack) noteEarlier(b []byte) {
+	if len(b) < header6 || b[6] == unix.IPPROTO_TCP {
+		return
+	}
+	p, _ := parse(b, false)
+	if f, ok := p.outward(); ok && f.protocol == unix.IPPROTO_UDP {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.earlier == nil || len(s.earlier) >= mostEarlier {
+			s.earlier = map[flow]bool{}
+		}
+		s.earlier[f] = true
+	}
 }
 
 func (s *Stack) remember(f flow, a answer) bool {

@@ -208,6 +208,25 @@ func TestSocketsOfTwoFamiliesWithOnePortStayApart(t *testing.T) {
 	}
 }
 
+func TestTheEarlierUDPServerKeepsAPortAndTheLaterInheritsIt(t *testing.T) {
+	for _, families := range bothOrders {
+		client, server := wiredPair(t)
+		theirs := server.serve(unix.AF_INET6, unix.SOCK_DGRAM, "")
+		to := map[int]netip.Addr{unix.AF_INET6: server.ID.Addr(), unix.AF_INET: ipv4.Own(server.ID)}
+		var mine [2]int
+		for i, family := range families {
+			mine[i] = client.socket(family, unix.SOCK_DGRAM, clientPort, "")
+			client.say(mine[i], "hello", sockaddr(to[family], serverPort))
+			if _, from := server.hear(theirs); (from.(*unix.SockaddrInet6).Port == clientPort) != (i == 0) {
+				t.Errorf("socket %d of %v is seen as %+v", i, families, from)
+			}
+		}
+		client.check(unix.Close(mine[0]))
+		server.say(theirs, "call", sockaddr(client.ID.Addr(), clientPort))
+		client.hear(client.keep(mine[1]))
+	}
+}
+
 func TestARefusalReachesTheSocketWhosePortWasChanged(t *testing.T) {
 	for _, families := range bothOrders {
 		client, _ := wiredPair(t)

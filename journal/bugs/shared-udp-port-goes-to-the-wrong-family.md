@@ -1,0 +1,15 @@
+# A shared UDP port went to the wrong family (open across a move)
+
+**Found by** an independent test of clients and connectors. The first was caused by giving such sockets [spare ports](../ipv4.md).
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `udp-server-is-refused-after-its-twin-socket-closes` | A server that was left alone on its port got none of a peer's calls to it. | They went to the other family, whether or not that had a socket. | Such a call gives an unconnected socket its own port back. |
+| `ipv6-socket-loses-its-port-to-a-later-ipv4-one` | A task's first IPv4 socket took the port, and the answers, of an IPv6 one that had sent before it. | Nothing was noted until the task used IPv4. | The agent remembers up to 1,024 of the UDP flows before then. |
+
+**Test.** `TestTheEarlierUDPServerKeepsAPortAndTheLaterInheritsIt`. `holds-ports-of-both-families` guards the rest.
+
+**Cost.** A lock and a map's update for each UDP datagram that a task without IPv4 sends. Not timed.
+
+**What is left.** A move or an agent's restart forgets that an unconnected IPv6 socket was first (`move-gives-a-port-to-a-later-ipv4-socket`). Two cures were reasoned through, and not built.
+Taking IPv6 to be first would change the port of every IPv4 socket that has a twin. Recording each flow would cost an ordinary server of both families a write, and bytes in the freeze, for each client.
