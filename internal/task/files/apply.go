@@ -398,6 +398,8 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 	}
 	if now.xattrs, err = s.dirXattrs(); err != nil {
 		return nil, err
+	} else if now.chattr, err = s.dirFlags(); err != nil {
+		return nil, err
 	}
 	r.arrived[s.path] = &arrived{place: p, rel: m.path, leftover: leftover, own: &product{loan: loan{likeness: likeness{stamp: stampOf(now)}}}}
 	r.adopted = true

@@ -159,7 +159,7 @@ func (r *Receiver) unclaim() (err error) {
 // checkAlone fails if the task would join another in one of its places.
 func (r *Receiver) checkAlone() error {
 	if r.seen != nil {
-		if err := r.seen.update(nil); err != nil {
+		if err := r.seen.update(nil, r.final && !r.task.Cold); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -97,13 +98,15 @@ func TestAContainerWithTheSamePathIsSeenWheneverItStarts(t *testing.T) {
 	watchSyncs(t)
 	a, b := pair(t, Tree{Kind: Bind})
 	for _, dir := range []string{fill(t, a.dir), filepath.Dir(b.dir)} {
-		m := begin(a, b)
-		must(t, m.step(false))
-		stop := contained(t, dir)
-		refused(t, m.step(false), "the container of")
-		m.abort(t)
-		refused(t, carry(t, a, b), "the container of")
-		stop()
+		for _, frozen := range []bool{false, true} {
+			m := begin(a, b)
+			must(t, m.step(false))
+			stop := contained(t, dir)
+			refused(t, m.step(frozen), "the container of")
+			m.abort(t)
+			refused(t, carry(t, a, b), "the container of")
+			stop()
+		}
 	}
 	must(t, carry(t, a, b))
 }
@@ -301,4 +304,36 @@ func TestAnArrivalWaitsForAnotherThatBringsWhatBothRead(t *testing.T) {
 		second.commit(t)
 		alike(t, contents(t, a.dir), contents(t, b.dir))
 	}
+}
+
+func TestAContainerThatWasHalfMadeAtTheFirstLookIsSeen(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir)
+	began := time.Now()
+	pid, _ := linger(t, nil, ":")
+	m := begin(a, b)
+	must(t, m.step(false))
+	if m.sender.users.mature[fmt.Sprint(pid)].IsZero() && time.Since(began) < youth/2 {
+		t.Error("a process that had just started will not be looked at again")
+	}
+	m.abort(t)
+}
+
+func TestAProgramThatStartsJustBeforeTheFreezeIsSeen(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	a.task.Machine = t.TempDir()
+	fill(t, a.dir)
+	m := begin(a, b)
+	must(t, m.step(false))
+	neighbour(t, a.task.Machine, a.dir)
+	refused(t, m.step(true), "task neighbour also uses")
+	m.abort(t)
 }

@@ -3,11 +3,9 @@ package files
 import (
 	"hash/maphash"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -47,18 +45,23 @@ func (v verdicts) at(offset int64) verdict {
 }
 
 // mapping returns one that has a file's first bytes, or nil. It keeps the file's inode from being reused.
-func (s *Sender) mapping(key fileKey, f *os.File, size int64) []byte {
-	m := s.mappings[key]
+func (p *pass) mapping(n *name, f *os.File, size int64) []byte {
+	key := n.key()
+	m := p.mappings[key]
 	if int64(len(m)) >= size {
 		return m
 	}
-	if s.unmap(key); len(s.mappings) >= maxMappings {
+	if p.unmap(key); len(p.mappings) >= maxMappings {
 		return nil
 	}
-	if m, _ = unix.Mmap(int(f.Fd()), 0, int(2*size), unix.PROT_READ, unix.MAP_SHARED); m != nil { // with room to grow
-		s.mappings[key] = m
+	if m, _ = unix.Mmap(int(f.Fd()), 0, int(2*size), unix.PROT_READ, unix.MAP_PRIVATE); m == nil { // with room to grow
+		return nil
 	}
-	return m
+	// A running task may punch a hole just after a look has found a page there.
+	if p.mappings[key] = m; n.channel.inMemory && !p.final && p.holes.cover(m) != nil {
+		p.unmap(key)
+	}
+	return p.mappings[key]
 }
 
 // mayBeCopiedUp reports whether a file's data may still be that of an image. A mapping would go on showing that.
@@ -66,8 +69,8 @@ func (n *name) mayBeCopiedUp() bool {
 	if n.channel.upper == "" {
 		return n.channel.overlay
 	}
-	marks, err := pin{link: filepath.Join(n.channel.upper, n.rel)}.xattrs()
-	return err != nil || slices.ContainsFunc(marks, func(x xattr) bool { return strings.HasSuffix(x.name, ".overlay.metacopy") })
+	partly, err := hasMark(n.channel.upper, n.rel, "metacopy")
+	return err != nil || partly
 }
 
 func (s *Sender) unmap(key fileKey) {
@@ -90,7 +93,7 @@ func (p *pass) compare(n *name, f *os.File, old *copied, now status) verdicts {
 	if sparse := size/64 > stored; size < chunkSize || sparse {
 		return nil
 	}
-	c := comparison{p.seed, p.mapping(n.key(), f, size), old.blocks, n.channel.inMemory, now.stored != old.stored, make(verdicts, size/blockSize)}
+	c := comparison{p.seed, p.mapping(n, f, size), old.blocks, n.channel.inMemory, now.stored != old.stored, make(verdicts, size/blockSize)}
 	if c.data == nil {
 		return nil
 	}

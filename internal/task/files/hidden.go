@@ -31,6 +31,9 @@ func (r *Receiver) hide(p *place, s *spot, m *message) error {
 }
 
 func (r *Receiver) publishAll() error {
+	if !r.final {
+		return nil
+	}
 	for _, hidden := range r.hidden {
 		if a := r.arrived[hidden]; a != nil && a.place.disk != nil { // no window has its name
 			if err := r.journal.sync(); err != nil {

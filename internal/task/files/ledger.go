@@ -17,8 +17,10 @@ import (
 type Ledger string
 
 const (
-	recordSuffix  = ".left"
-	journalSuffix = ".undo"
+	recordSuffix    = ".left"
+	draftSuffix     = ".left.new"
+	unsettledSuffix = ".unsettled"
+	journalSuffix   = ".undo"
 )
 
 // A stamp shows any write to a file that has set its time. It leaves out the time of the last change, which a rename sets.
@@ -80,47 +82,91 @@ type record struct {
 	brought map[string]likeness
 }
 
-func (l Ledger) read() (r record, err error) {
-	f, err := os.Open(string(l) + recordSuffix)
+// read takes a whole draft for the record, since its writer may have been killed as it synced.
+func (l Ledger) read() (record, error) {
+	r, whole, err := readRecord(string(l) + draftSuffix)
+	if !whole || err != nil {
+		r, _, err = readRecord(string(l) + recordSuffix)
+	}
+	return r, err
+}
+
+// readRecord never calls one of release 0.5 whole, since that did not count its messages.
+func readRecord(path string) (r record, whole bool, err error) {
+	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
+		return r, false, nil
 	} else if err != nil {
-		return r, err
+		return r, false, err
 	}
 	all, err := readAll(f)
 	r.left, r.brought = map[string]likeness{}, map[string]likeness{}
 	for _, m := range all {
 		switch m.op {
 		case opHistory:
-			r.history, r.token = m.names, m.other
+			r.history, r.token, whole = m.names, m.other, m.offset == uint64(len(all))
 		case opMade:
 			r.brought[m.path] = m.likeness()
 		default:
 			r.left[m.path] = m.likeness()
 		}
 	}
-	return r, errors.Join(err, f.Close())
+	return r, whole, errors.Join(err, f.Close())
 }
 
 // write syncs, since without its record a task that comes back is refused.
 func (l Ledger) write(r record) error {
-	f, err := l.create(recordSuffix+".new", os.O_TRUNC)
+	draft, err := l.draft(r)
 	if err != nil {
 		return err
 	}
+	return l.publish(draft)
+}
+
+// draft writes a record that outlasts this process, and waits for no disk. It must be published.
+func (l Ledger) draft(r record) (*os.File, error) {
+	f, err := l.create(draftSuffix, os.O_TRUNC)
+	if err != nil {
+		return nil, err
+	}
 	out := newEncoder(f)
-	out.put(message{op: opHistory, names: r.history, other: r.token})
+	out.put(message{op: opHistory, names: r.history, other: r.token, offset: uint64(1 + len(r.left) + len(r.brought))})
 	for path, file := range r.left {
 		out.put(file.message(opLeft, path))
 	}
 	for path, file := range r.brought {
 		out.put(file.message(opMade, path))
 	}
-	if err := errors.Join(out.flush(), syncFile(f, false), f.Close()); err != nil {
+	if err := out.flush(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (l Ledger) publish(draft *os.File) error {
+	if err := errors.Join(syncFile(draft, false), draft.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(os.Rename(f.Name(), string(l)+recordSuffix), syncPath(l.dir()))
+	return cmp.Or(os.Rename(draft.Name(), string(l)+recordSuffix), syncPath(l.dir()))
 }
+
+// unsettled returns the tokens of the departures whose senders died before they heard the outcome. If the task is still
+// here, they are part of its history.
+func (l Ledger) unsettled() ([]string, error) {
+	text, err := os.ReadFile(string(l) + unsettledSuffix)
+	return strings.Fields(string(text)), unlessDisplaced(err)
+}
+
+func (l Ledger) addUnsettled(token string) error {
+	f, err := l.create(unsettledSuffix, os.O_APPEND)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString("\n" + token)
+	return errors.Join(err, f.Close())
+}
+
+func (l Ledger) settle() error { return os.RemoveAll(string(l) + unsettledSuffix) }
 
 // Append calls write, which returns how much it has added to an open file. If the task left that file unchanged, it still counts as so.
 func (l Ledger) Append(fd int, write func() int) error {
@@ -151,7 +197,9 @@ func (l Ledger) Append(fd int, write func() int) error {
 }
 
 // Drop removes the record of a task that will never need it.
-func (l Ledger) Drop() error { return os.RemoveAll(string(l) + recordSuffix) }
+func (l Ledger) Drop() error {
+	return errors.Join(os.RemoveAll(string(l)+draftSuffix), os.RemoveAll(string(l)+recordSuffix), l.settle())
+}
 
 func (l Ledger) dir() string { return filepath.Dir(string(l)) }
 

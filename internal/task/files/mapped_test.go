@@ -2,8 +2,10 @@ package files
 
 import (
 	"os"
+	"runtime/debug"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -91,4 +93,102 @@ func TestCodeThatWasOverwrittenInALayerMovesOnlyCold(t *testing.T) {
 	refused(t, carry(t, a, b), "has since been overwritten")
 	a.task.Cold = true
 	must(t, carry(t, a, b), unix.Munmap(code))
+}
+
+func mapFile(t *testing.T, path string, prot, flags int) []byte {
+	f, err := os.Open(path)
+	must(t, err)
+	data, err := unix.Mmap(int(f.Fd()), 0, 2*os.Getpagesize(), prot, flags)
+	must(t, err, f.Close())
+	return data
+}
+
+func TestDataThatWasOverwrittenUnderItsMappingMovesOnlyCold(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	head := noise(0, os.Getpagesize())
+	for _, how := range [][2]int{{unix.PROT_READ, unix.MAP_SHARED}, {unix.PROT_READ, unix.MAP_PRIVATE}, {unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE}} {
+		a, b := layers(t, "", "table", head+"old")
+		a.task.Processes = ownProcess
+		load := func() []byte {
+			data := mapFile(t, a.dir+"/table", how[0], how[1])
+			if how[0]&unix.PROT_WRITE != 0 {
+				data[0]++ // which a checkpoint has
+			}
+			return data
+		}
+		old := load()
+		must(t, os.Chmod(a.dir+"/table", 0o600), carry(t, a, b))
+		fill(t, a.dir, "table", head+"new")
+		refused(t, carry(t, a, b), "has since been overwritten")
+		fresh := load()
+		must(t, unix.Munmap(old), carry(t, a, b), unix.Munmap(fresh))
+	}
+}
+
+func TestAMappedFileThatIsBeingWrittenIsNotStale(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	a, _ := layers(t, "", "db", "first")
+	f, err := os.OpenFile(a.dir+"/db", os.O_RDWR, 0)
+	must(t, err)
+	mapFile(t, f.Name(), unix.PROT_READ, unix.MAP_SHARED)
+	file, err := fstat(f)
+	go func() {
+		for i, err := 0, error(nil); err == nil; i++ {
+			_, err = f.WriteAt([]byte{byte(i)}, 0)
+		}
+	}()
+	p := pass{areas: map[int]map[inode][]*procfs.ProcMap{}}
+	for stale, tries := false, 0; tries < 200 && err == nil; tries++ {
+		if stale, err = p.showsOtherData(os.Getpid(), f, file.inode); stale {
+			t.Fatal("a mapping of the present file was called stale")
+		}
+	}
+	must(t, err, f.Close())
+}
+
+func TestWhatTheRuntimeMadeAndTheContainerRemovedStaysRemoved(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := layers(t, "", "etc/passwd", "root", "empty/", "")
+	const runtime = "ln -s /proc/mounts etc/mtab; ln -s passwd etc/kept; mkdir -p work/dir"
+	shell(t, a.dir, runtime+"; mv etc/mtab etc/old; rm -r work")
+	shell(t, b.dir, runtime+"; touch empty")
+	must(t, carry(t, a, b))
+	alike(t, contents(t, a.dir), contents(t, b.dir))
+}
+
+func TestAComparisonFillsNoHoleThatWasPunchedUnderIt(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Own})
+	fill(t, b.dir)
+	fill(t, mount(t, "tmpfs", a.dir, "tmpfs", 0, ""), "queue", noise(0, chunkSize))
+	m := begin(a, b)
+	must(t, m.step(false))
+	shell(t, a.dir, "echo 1<>queue")
+	must(t, m.step(false))
+	shell(t, a.dir, "fallocate --punch-hole --length 64KiB queue")
+	before, err := lstat(a.dir + "/queue")
+	for _, mapping := range m.sender.mappings { // as a comparison goes on, which had found the page there
+		func() {
+			defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+			defer func() { _ = recover() }()
+			t.Log(mapping[0])
+		}()
+	}
+	must(t, err, m.step(true))
+	m.commit(t)
+	if after, _ := lstat(a.dir + "/queue"); after.stored != before.stored {
+		t.Errorf("the file took %d bytes, and now takes %d", before.stored, after.stored)
+	}
+	alike(t, picture(t, a.dir), picture(t, b.dir))
 }

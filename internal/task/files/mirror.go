@@ -188,7 +188,7 @@ func (p *pass) sendDir(n, old *name) error {
 	p.names[n.path] = n
 	known := old != nil && old.exact == n.exact
 	if c := p.files[n.key()]; known && old.inode == n.inode && c != nil && p.unchanged(c, n.status) {
-		n.xattrs = old.xattrs
+		n.xattrs, n.chattr = old.xattrs, old.chattr
 		return nil
 	}
 	err := n.channel.at(n.rel, func(s spot) (err error) {
@@ -196,8 +196,10 @@ func (p *pass) sendDir(n, old *name) error {
 		if err != nil {
 			return err
 		}
-		n.xattrs, err = pinOf(int(dir.Fd()), s.path).xattrs()
-		return cmp.Or(err, checkUnsynchronous(dir), dir.Close())
+		if n.xattrs, err = pinOf(int(dir.Fd()), s.path).xattrs(); err == nil {
+			n.chattr, err = flagsToSend(dir)
+		}
+		return cmp.Or(err, dir.Close())
 	})
 	if !known || !old.equal(n.attrs) {
 		p.put(n.channel, message{op: opDir, flags: flagIf(n.exact, flagExact), path: n.rel, attrs: n.attrs})
@@ -224,15 +226,6 @@ func (p *pass) sendNode(n *name, s spot, old *copied) error {
 		p.put(n.channel, message{op: opNode, flags: n.flags(old), path: n.rel, other: c.target, attrs: c.attrs})
 	}
 	p.files[n.key()] = c
-	return nil
-}
-
-// checkUnsynchronous fails for a file whose writes the task need not sync, since those to its copy would not be saved.
-func checkUnsynchronous(f *os.File) error {
-	const synchronous = 0x8 | 0x10000                                                           // FS_SYNC_FL and FS_DIRSYNC_FL
-	if has, _ := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); has&synchronous != 0 { // which fails where there are no such flags
-		return obstacle(remedyChattr, "%s is marked as synchronous, which a move does not keep", f.Name())
-	}
 	return nil
 }
 
@@ -276,7 +269,7 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	if c.xattrs, err = pinOf(int(f.Fd()), s.path).xattrs(); err != nil {
 		return err
 	}
-	if err := checkUnsynchronous(f); err != nil {
+	if c.chattr, err = flagsToSend(f); err != nil {
 		return err
 	}
 	opened := false

@@ -70,6 +70,7 @@ type place struct {
 	flags  flags
 	proof  proof
 	shared bool
+	upper  string   // of a layer
 	disk   *os.File // see [syncer.system]
 	room   *headroom.Gauge
 	// written says that it has had a window, and inUse that another task reads it too.
@@ -346,11 +347,12 @@ func (r *Receiver) locatePrivate(p *place) error {
 	if p.root, err = trees[i].root(); err != nil {
 		return err
 	}
-	stored := cmp.Or(trees[i].Upper, p.path)
+	p.upper = trees[i].Upper
+	stored := cmp.Or(p.upper, p.path)
 	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err
 	}
-	if r.unsynced.addWayTo(p.disk, stored); trees[i].Upper == "" {
+	if r.unsynced.addWayTo(p.disk, stored); p.upper == "" {
 		return nil
 	}
 	beside, err := os.ReadDir(filepath.Dir(stored)) // which say what the layer is made of
@@ -460,11 +462,7 @@ func occupied(path string) *Obstacle {
 func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
 
 func (r *Receiver) endRound(final bool) error {
-	last := r.checkAlone
-	if final {
-		last = r.publishAll
-	}
-	for _, step := range []func() error{last, r.finishDirs, r.checkArrived} {
+	for _, step := range []func() error{r.checkAlone, r.publishAll, r.clearRuntimes, r.finishDirs, r.checkArrived} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
@@ -45,6 +46,7 @@ type Sender struct {
 	linked   map[string]bool   // files to which links among a program's own lead
 	noted    map[[2]string]use // by directory and name
 
+	holes    holeGuard
 	mappings map[fileKey][]byte
 	paged    int // the blocks that have been given their pages' hashes
 	buf      [blockSize]byte
@@ -53,7 +55,7 @@ type Sender struct {
 
 	recording sync.WaitGroup
 	recordErr error
-	recorded  bool
+	leaves    bool // some of the machine's files, of which the target may have a whole copy
 }
 
 // A channel is a region that the target has been told of.
@@ -94,7 +96,7 @@ func (s *Sender) Send(ctx context.Context, to io.Writer) error {
 	if err := s.round(ctx, newEncoder(to), true); err != nil {
 		return err
 	}
-	s.recording.Go(s.recordLeftovers) // now, since this process may not live to hear the outcome
+	s.recordLeftovers() // now, since this process may not live to hear the outcome
 	return nil
 }
 
@@ -113,15 +115,19 @@ type pass struct {
 	writable map[inode]bool  // has all that the task's processes hold
 	mapped   map[inode]bool  // for writing
 	mappers  map[inode][]int
-	looked   bool  // for other users
-	unseen   error // by that look
+	areas    map[int]map[inode][]*procfs.ProcMap // by process
+	looked   bool                                // for other users
+	unseen   error                               // by that look
 
 	listeners *listeners
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
 func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
-	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}, mappers: map[inode][]int{}}
+	p = &pass{
+		Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(),
+		writable: map[inode]bool{}, mapped: map[inode]bool{}, mappers: map[inode][]int{}, areas: map[int]map[inode][]*procfs.ProcMap{},
+	}
 	if p.pids, err = s.task.Processes(); err != nil {
 		return nil, nil, err
 	}
@@ -147,10 +153,11 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	p.listeners = listenersAmong(holds, p.mounts)
 	if s.history == nil {
 		record, err := s.task.Ledger.read()
-		if err != nil {
+		unsettled, unread := s.task.Ledger.unsettled()
+		if err := cmp.Or(err, unread); err != nil {
 			return nil, nil, err
 		}
-		s.brought = record.brought
+		s.brought, record.history = record.brought, append(record.history, unsettled...)
 		s.history = append(record.history[max(len(record.history)-maxHistory, 0):], rand.Text())
 		out.put(message{op: opHistory, names: s.history})
 	}
@@ -223,6 +230,9 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (err error
 	}
 	if err := p.mirror(names); err != nil {
 		return err
+	}
+	if s.leaves = final && len(s.leftovers()) > 0; s.leaves {
+		s.recordErr = s.task.Ledger.addUnsettled(s.history[len(s.history)-1]) // a full disk must not keep the task here
 	}
 	out.put(message{op: opEnd, flags: flagIf(final, flagFinal), offset: s.rounds - 1})
 	return out.flush()
@@ -392,13 +402,13 @@ func (p *pass) knows(n *name) bool {
 	return c != nil && p.unchanged(c, n.status)
 }
 
-// checkAlone fails if a copy would part the task from another that uses its files. The freeze goes by the last round's look.
+// checkAlone fails if a copy would part the task from another that uses its files.
 func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 	if p.users == nil {
 		p.users = &users{task: p.task, later: p.rounds > 1}
 		p.unseen = p.users.lookAtAll(p.pids)
-	} else if !p.looked && !p.hurried {
-		p.unseen = p.users.update(p.pids)
+	} else if !p.looked {
+		p.unseen = p.users.update(p.pids, p.hurried)
 	}
 	if p.looked = true; p.unseen != nil {
 		return p.unseen
@@ -439,37 +449,44 @@ func (s *Sender) asSent(n *name) likeness {
 }
 
 func (s *Sender) recordLeftovers() {
+	if !s.leaves {
+		return
+	}
 	left := map[string]likeness{}
 	for _, n := range s.leftovers() {
 		left[n.path] = s.asSent(n)
 	}
-	if last := len(s.history) - 1; len(left) > 0 {
-		s.recorded, s.recordErr = true, s.task.Ledger.write(record{history: s.history[:last], token: s.history[last], left: left})
+	last := len(s.history) - 1
+	draft, err := s.task.Ledger.draft(record{history: s.history[:last], token: s.history[last], left: left})
+	if s.recordErr = errors.Join(s.recordErr, err); err == nil {
+		s.recording.Go(func() { s.recordErr = errors.Join(s.recordErr, s.task.Ledger.publish(draft)) })
 	}
 }
 
 // Stayed ends a move that has aborted.
 func (s *Sender) Stayed() error {
 	err := s.close()
-	if s.recorded {
-		err = errors.Join(err, s.task.Ledger.write(record{history: s.history, brought: s.brought})) // a target that crashed may have kept the files
+	if !s.leaves {
+		return err
+	} else if unwritten := s.task.Ledger.write(record{history: s.history, brought: s.brought}); unwritten != nil { // a target that crashed may have kept the files
+		return errors.Join(err, unwritten)
 	}
-	return err
+	return errors.Join(err, s.task.Ledger.settle())
 }
 
 // Left ends a move after which the task does not run here. If it certainly runs at the target, the temporary files that a
 // program had made are removed. All others stay, and a move back replaces them.
 func (s *Sender) Left(certainly bool) error {
 	s.recording.Wait()
-	var err error
+	err := s.task.Ledger.settle()
 	var paths []string
-	if certainly && !s.recorded {
-		err = s.dropRecord()
+	if certainly && !s.leaves {
+		err = errors.Join(err, s.dropRecord())
 	}
 	for _, n := range s.leftovers() {
 		paths = append(paths, n.path)
 		temporary := n.use.has(made) && n.isRegular() && (n.channel.inMemory || isTemporary(filepath.Dir(n.path)))
-		if certainly && s.recorded && temporary && n.channel.ahead {
+		if certainly && s.leaves && temporary && n.channel.ahead {
 			err = errors.Join(err, n.channel.at(n.rel, func(at spot) error {
 				if now, err := at.stat(); err != nil || !s.asSent(n).fits(at, now) {
 					return nil
@@ -495,6 +512,7 @@ func (s *Sender) close() error {
 	s.recording.Wait()
 	s.LetGo()
 	s.watcher.close()
+	s.holes.close()
 	err := s.recordErr
 	for _, c := range s.channels {
 		err = errors.Join(err, c.offer.withdraw())

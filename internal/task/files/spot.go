@@ -21,7 +21,7 @@ const (
 // An inode names a file on one machine.
 type inode struct{ dev, ino uint64 }
 
-// A status is what statx tells of a file. It has no extended attributes.
+// A status is what statx tells of a file. It has no extended attributes, nor those of chattr.
 type status struct {
 	attrs
 	inode
@@ -246,6 +246,11 @@ func (s spot) dirXattrs() (all []xattr, err error) {
 }
 
 func (s spot) setAttrs(a attrs) error {
+	if a.isDir() { // a regular file gets its own while it is open
+		if err := s.setDirFlags(a.chattr); err != nil {
+			return err
+		}
+	}
 	return s.pinned(a.kind(), func(file pin, _ status) error { return file.set(a) })
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -134,23 +135,43 @@ func (u *users) lookAtAll(pids []int) error {
 	began := time.Now()
 	u.holders, u.writers, u.mounts = map[fileID]string{}, map[fileID]string{}, map[foreignMount]string{}
 	u.peers, u.mature = map[string]peerUse{}, map[string]time.Time{}
-	err := u.look(pids, func(key string) bool {
-		u.mature[key] = time.Time{}
+	proc, err := procfs.NewFS(u.task.Recorder.machineProc())
+	if err != nil {
+		return err
+	}
+	err = u.look(pids, false, func(key string) bool {
+		if u.mature[key] = (time.Time{}); isYoung(proc, key) {
+			u.mature[key] = began.Add(youth)
+		}
 		return true
 	})
 	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*time.Since(began))), true
 	return err
 }
 
-// update looks at those that are new, and now and then at all.
-func (u *users) update(pids []int) error {
+// isYoung reports whether a key is that of a process which has just started.
+func isYoung(proc procfs.FS, key string) bool {
+	pid, _ := strconv.Atoi(key)
+	process, err := proc.Proc(pid)
+	if err != nil { // it is a peer, or has ended
+		return false
+	}
+	var now unix.Timespec
+	s, err := process.Stat()
+	const tick = 10 * time.Millisecond
+	return cmp.Or(err, unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)) != nil || time.Duration(now.Nano())-time.Duration(s.Starttime)*tick < youth
+}
+
+// update looks at those that are new, and now and then at all. While the task is frozen, it looks only for new containers
+// and programs.
+func (u *users) update(pids []int, frozen bool) error {
 	now := time.Now()
 	if u.expires.IsZero() { // it was told to look at none
 		return nil
-	} else if now.After(u.expires) {
+	} else if now.After(u.expires) && !frozen {
 		return u.lookAtAll(pids)
 	}
-	return u.look(pids, func(key string) bool {
+	return u.look(pids, frozen, func(key string) bool {
 		mature, known := u.mature[key]
 		if !known {
 			u.mature[key] = now.Add(youth)
@@ -161,7 +182,7 @@ func (u *users) update(pids []int) error {
 	})
 }
 
-func (u *users) look(task []int, due func(key string) bool) (err error) {
+func (u *users) look(task []int, frozen bool, due func(key string) bool) (err error) {
 	if u.table, err = readMounts(); err != nil {
 		return err
 	}
@@ -175,8 +196,11 @@ func (u *users) look(task []int, due func(key string) bool) (err error) {
 	first, _ := os.Readlink(proc + "/1/ns/mnt")
 	ours, seen := map[string]bool{}, map[string]bool{here: true}
 	for _, pid := range task {
-		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid))
-		ours[namespace] = true
+		for _, kind := range []string{"mnt", "net"} {
+			if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", pid, kind)); err == nil {
+				ours[namespace] = true
+			}
+		}
 	}
 	for _, e := range entries {
 		if _, err := strconv.Atoi(e.Name()); err != nil || e.Name() == self || !due(e.Name()) {
@@ -189,10 +213,10 @@ func (u *users) look(task []int, due func(key string) bool) (err error) {
 		}
 		name, _ := os.ReadFile(process + "/comm")
 		who := fmt.Sprintf("process %s (%s)", e.Name(), bytes.TrimSpace(name))
-		for _, h := range holdsOf(process, !u.private) {
-			if u.holders[h.status.id()] = who; h.writes {
-				u.writers[h.status.id()] = who
-			}
+		if !frozen {
+			u.addHolds(process, who)
+		} else if network, _ := os.Readlink(process + "/ns/net"); ours[network] { // as a dump is, which copies the task's mounts
+			continue
 		}
 		if !seen[namespace] {
 			seen[namespace] = u.addMounts(process, who, namespace == first)
@@ -209,6 +233,14 @@ func (u *users) look(task []int, due func(key string) bool) (err error) {
 		return u.askPeers(r.dir, r.task, func(socket string) bool { return socket != r.socket && due(socket) })
 	}
 	return u.askPeers(u.task.Machine, u.task.Name, due)
+}
+
+func (u *users) addHolds(process, who string) {
+	for _, h := range holdsOf(process, !u.private) {
+		if u.holders[h.status.id()] = who; h.writes {
+			u.writers[h.status.id()] = who
+		}
+	}
 }
 
 // addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.

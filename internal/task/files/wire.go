@@ -97,6 +97,7 @@ type attrs struct {
 	size           int64
 	atime, mtime   unix.Timespec
 	xattrs         []xattr
+	chattr         inodeFlags // which travel in the place of rdev
 }
 
 type xattr struct{ name, value string }
@@ -111,7 +112,7 @@ func (a attrs) sameAccess(b attrs) bool { return a.mode == b.mode && a.uid == b.
 
 // equal leaves out the time of the last read.
 func (a attrs) equal(b attrs) bool {
-	return a.sameAccess(b) && a.size == b.size && a.mtime == b.mtime && slices.Equal(a.xattrs, b.xattrs)
+	return a.sameAccess(b) && a.size == b.size && a.mtime == b.mtime && a.chattr == b.chattr && slices.Equal(a.xattrs, b.xattrs)
 }
 
 const (
@@ -125,7 +126,7 @@ func appendString(b []byte, s string) []byte {
 
 // appendHead appends all of a message but the bytes of its data.
 func (m *message) appendHead(b []byte) []byte {
-	b = packed.AppendUints(b, uint64(m.op), uint64(m.flags), m.region, m.offset, uint64(m.mode), uint64(m.uid), uint64(m.gid), m.rdev, uint64(m.size))
+	b = packed.AppendUints(b, uint64(m.op), uint64(m.flags), m.region, m.offset, uint64(m.mode), uint64(m.uid), uint64(m.gid), m.rdev|uint64(m.chattr), uint64(m.size))
 	for _, t := range []unix.Timespec{m.atime, m.mtime} {
 		b = binary.AppendUvarint(binary.AppendVarint(b, t.Sec), uint64(t.Nsec))
 	}
@@ -149,6 +150,9 @@ func parseMessage(b []byte) (m message, err error) {
 		*n = uint32(r.UpTo(math.MaxUint32))
 	}
 	m.rdev, m.size = r.Uint(), int64(r.UpTo(math.MaxInt64))
+	if m.isRegular() || m.isDir() {
+		m.rdev, m.chattr = 0, inodeFlags(m.rdev)&keptFlags
+	}
 	for _, t := range []*unix.Timespec{&m.atime, &m.mtime} {
 		t.Sec, t.Nsec = r.Int(), int64(r.UpTo(1e9-1))
 	}
