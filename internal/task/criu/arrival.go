@@ -133,6 +133,9 @@ func (m *member) writeRestoreSettings(images Images) error {
 // so ends beside the rest.
 func (m *member) restore(images Images) error {
 	a := m.arrival
+	var ending sync.WaitGroup
+	ending.Go(m.charger.end)
+	defer ending.Wait()
 	tmpfs, mountTmpfs, err := planTmpfs(images, m.Tmpfs, m.home)
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ type member struct {
 	guest    bool     // likewise: another member's images have the System V objects that the two share
 	external []string // likewise: the mount points that CRIU leaves alone
 	arrival  *arrival // at the target
+	charger  charger  // likewise
 	paused   bool     // by a checkpoint
 	stopped  bool     // by a restore
 	due      bool     // it has no process, and Resume must start it afresh
@@ -240,6 +241,7 @@ func (m *member) resume() (err error) {
 
 // dismiss ends any CRIU and runc that still wait for the freeze.
 func (m *member) dismiss() {
+	m.charger.end()
 	for _, t := range m.Tmpfs {
 		_ = t.top.Close()
 	}

@@ -39,6 +39,9 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
 			}
+			if mount.Source == m.boundSharedMemory() {
+				tree.Allocate = m.charger.allocate
+			}
 			if err := m.checkMounted(i, tree); err != nil {
 				return nil, err
 			}
@@ -50,7 +53,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			add(files.Tree{Key: "pod:" + name, Path: m.noted.Shared[name], Kind: files.Own})
 		}
 		for _, t := range m.Tmpfs {
-			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own})
+			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own, Allocate: m.charger.allocate})
 		}
 		if m.noted.Log != "" {
 			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})

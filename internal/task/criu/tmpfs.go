@@ -163,7 +163,7 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 	kind := s.Mode & unix.S_IFMT
 	linked, sparse := kind != unix.S_IFDIR && s.Nlink > 1, kind == unix.S_IFREG && s.Blocks*512 < s.Size
 	switch *room -= nodeSize + s.Size; {
-	case *room < 0 || linked || sparse || kind == unix.S_IFSOCK:
+	case *room < 0 || linked || sparse:
 		return n, errUnusual
 	case kind == unix.S_IFLNK:
 		n.Data = make([]byte, s.Size)

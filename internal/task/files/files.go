@@ -44,6 +44,8 @@ type Tree struct {
 	Upper    string
 	Kind     Kind
 	ReadOnly bool
+	// Allocate gives pages to a part of a file that is arriving in a tmpfs, before that is written. It may be nil.
+	Allocate func(f *os.File, start, length int64) error
 }
 
 // A Task says where one task's files are, on this machine.

@@ -181,8 +181,24 @@ func (in *incoming) write(m message) error {
 		}
 		in.syncing.Go(in.file.Sync)
 	}
+	if err := in.allocate(extent{at, at + int64(len(m.data))}); err != nil {
+		return err
+	}
 	_, err := in.file.WriteAt(m.data, at)
 	return err
+}
+
+// allocate has the place fill an extent from its first hole on.
+func (in *incoming) allocate(e extent) error {
+	if in.place.allocate == nil || in.place.disk != nil {
+		return nil
+	}
+	for at := e.start - e.start%pageSize; at < e.end; at += pageSize {
+		if data, err := in.file.Seek(at, unix.SEEK_DATA); err != nil || data != at { // SEEK_HOLE would search the whole file
+			return in.place.allocate(in.file, at, e.end-at)
+		}
+	}
+	return nil
 }
 
 func (in *incoming) reserve(m message) error {
@@ -197,6 +213,11 @@ func (in *incoming) reserve(m message) error {
 	has, unknown := allocatedIn(in.file, in.place.disk == nil) // a tmpfs would clear those pages
 	if wanted = wanted.without(has); unknown == nil && len(m.data) > 0 {
 		if err := in.place.room.Take(wanted.size()); err != nil {
+			return err
+		}
+	}
+	for _, e := range wanted {
+		if err := in.allocate(e); err != nil {
 			return err
 		}
 	}

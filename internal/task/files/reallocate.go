@@ -55,3 +55,8 @@ func reallocate(s spot, a status, buf []byte) error {
 	}
 	return errors.Join(err, file.set(a.attrs))
 }
+
+// Allocate gives a part of a file room, and keeps its size.
+func Allocate(f *os.File, start, length int64) error {
+	return reserve(f, extents{{start, start + length}})
+}

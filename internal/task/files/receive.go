@@ -66,13 +66,14 @@ type Receiver struct {
 // A place is a region at the target.
 type place struct {
 	root
-	given  string
-	flags  flags
-	proof  proof
-	shared bool
-	upper  string   // of a layer
-	disk   *os.File // see [syncer.system]
-	room   *headroom.Gauge
+	given    string
+	flags    flags
+	proof    proof
+	shared   bool
+	upper    string   // of a layer
+	disk     *os.File // see [syncer.system]
+	room     *headroom.Gauge
+	allocate func(f *os.File, start, length int64) error // as in a [Tree]
 	// written says that it has had a window, and inUse that another task reads it too.
 	written, inUse bool
 }
@@ -347,7 +348,7 @@ func (r *Receiver) locatePrivate(p *place) error {
 	if p.root, err = trees[i].root(); err != nil {
 		return err
 	}
-	p.upper = trees[i].Upper
+	p.upper, p.allocate = trees[i].Upper, trees[i].Allocate
 	stored := cmp.Or(p.upper, p.path)
 	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err
