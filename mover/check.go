@@ -48,7 +48,11 @@ type Report struct {
 	// Memory and Disk are the bytes that it needs on a target.
 	Memory uint64 `json:"memory,omitempty"`
 	Disk   uint64 `json:"disk,omitempty"`
-	// SourceExtra and TargetExtra are held beyond that, and only during the move.
+	// OtherDisk is the part of Disk that is not on the file system of task-data-dir. The target's mover reserves that itself.
+	OtherDisk uint64 `json:"otherDisk,omitempty"`
+	// Paths are the absolute ones that it needs to itself on a target. A dry run gives no host two tasks whose paths overlap.
+	Paths []string `json:"paths,omitempty"`
+	// SourceExtra and TargetExtra are held beyond its size, and only during the move.
 	SourceExtra Room `json:"sourceExtra,omitzero"`
 	TargetExtra Room `json:"targetExtra,omitzero"`
 	// Needs tells a target's [TargetChecker] what the task needs of its machine.

@@ -92,7 +92,25 @@ type Assessment struct {
 	Needs []byte
 	// Scheduled says that only the task's scheduler can ready a target for it, so a drain waits for that to move it.
 	Scheduled bool
+	// OtherDisk is the part of Size.Disk that is on file systems which no Room measures.
+	OtherDisk uint64
+	// Paths are those that the task needs to itself on its target.
+	Paths []string
 }
+
+// AddPaths takes as many as fit in a message, beside the obstacle and its remedy.
+func (a *Assessment) AddPaths(paths []string) {
+	const spare, lengthSize = 64, 2
+	room := spare + 2*MaxDetail - min(len(a.Obstacle), MaxDetail) - min(len(a.Remedy), MaxDetail)
+	for _, path := range paths {
+		if size := lengthSize + len(path); size <= room && len(path) <= MaxDetail {
+			a.Paths, room = append(a.Paths, path), room-size
+		}
+	}
+}
+
+// Held returns what the task will hold of its target's Room.
+func (a *Assessment) Held() Resources { return a.Size.Minus(Resources{Disk: a.OtherDisk}) }
 
 // AtSource returns the room that a move takes at its source.
 func (a *Assessment) AtSource(cold bool) Resources {
@@ -105,9 +123,9 @@ func (a *Assessment) AtSource(cold bool) Resources {
 // AtTarget returns the room that a move takes at its target.
 func (a *Assessment) AtTarget(cold bool) Resources {
 	if cold {
-		return a.Size
+		return a.Held()
 	}
-	return a.Size.Plus(a.TargetExtra)
+	return a.Held().Plus(a.TargetExtra)
 }
 
 // Pinned reports whether no live move can succeed until someone acts.
@@ -189,6 +207,10 @@ func (m *CheckReply) code(c *coder) {
 	flag(c, &m.Runs)
 	assessment(c, &m.Assessment)
 	resources(c, &m.Free)
+	later(c, func() {
+		varint(c, &m.Assessment.OtherDisk)
+		list(c, &m.Assessment.Paths, detail)
+	})
 }
 
 // Room tells the leader what a host has free. Only a host whose runtime assesses tasks sends it: beside its reports and copies,

@@ -125,7 +125,7 @@ func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host, bes
 	op.To = to.ID
 	if room := r.roomOf(to); room != nil {
 		r.endPromise(t.Task)
-		room.promised, r.promises[t.Task] = room.promised.Plus(a.Size), promise{room, a.Size}
+		room.promised, r.promises[t.Task] = room.promised.Plus(a.Held()), promise{room, a.Held()}
 	}
 	return op
 }

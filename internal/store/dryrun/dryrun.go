@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +58,7 @@ type run struct {
 type target struct {
 	state.PreviewHost
 	taken   wire.Resources
+	paths   []string                   // that its new tasks need to themselves
 	replies map[string]wire.CheckReply // by the needs that were asked about
 	silent  bool
 }
@@ -159,7 +161,7 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 	}
 	if f.Method != Blocked {
 		f.Target = to.Name
-		r.take(to, f.Size)
+		r.take(to, f)
 	}
 	return nil
 }
@@ -221,13 +223,20 @@ func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (o
 	case !free.Holds(need):
 		return fmt.Sprintf("host %q has no room: %s", t.Name, free.Lack(need)), "make room, or add a host", nil
 	}
+	for _, path := range f.assessment.Paths {
+		if slices.ContainsFunc(t.paths, func(taken string) bool { return within(path, taken) || within(taken, path) }) {
+			return fmt.Sprintf("on host %q, another task of this drain would have %s", t.Name, state.Printable(path)), "add a host", nil
+		}
+	}
 	return "", "", nil
 }
 
+func within(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
+
 // take counts a task on its target.
-func (r *run) take(t *target, size wire.Resources) {
+func (r *run) take(t *target, f *Forecast) {
 	rest := r.targets[slices.Index(r.targets, t):]
-	t.Load, t.taken = t.Load+1, t.taken.Plus(size)
+	t.Load, t.taken, t.paths = t.Load+1, t.taken.Plus(f.assessment.Held()), append(t.paths, f.assessment.Paths...)
 	ahead, _ := slices.BinarySearchFunc(rest[1:], t, byRank)
 	copy(rest, rest[1:1+ahead])
 	rest[ahead] = t

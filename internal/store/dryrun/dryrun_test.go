@@ -55,6 +55,7 @@ func TestForecasts(t *testing.T) {
 	pinned := func(policy wire.ColdPolicy) wire.Assessment {
 		return wire.Assessment{Size: memory(100), Obstacle: "it holds a key", Remedy: "drop it", Cold: policy}
 	}
+	at := func(paths ...string) wire.Assessment { return wire.Assessment{Paths: paths} }
 	movable := plain
 	movable.Cold = wire.ColdAllowed
 	for name, c := range map[string]struct {
@@ -65,6 +66,15 @@ func TestForecasts(t *testing.T) {
 		"room runs out": {
 			fleet{tasks: tasks{plain, plain, plain}, free: [3]uint64{0, 109, 210}},
 			[]string{"live h3", "live h3", `blocked : host "h2" has no room: it needs 110 B of memory, and 109 B is free`},
+		},
+		"paths overlap": {
+			fleet{tasks: tasks{at("/srv/app"), at("/srv/app2"), at("/x", "/srv/app"), at("/srv"), at("/srv/app/sub"), at("/x")}, to: "h2"},
+			[]string{"live", "live", `blocked : on host "h2", another task of this drain would have /srv/app`, "blocked", "blocked", "live"},
+		},
+		"another target has the path free": {fleet{tasks: tasks{at("/a"), at("/b"), at("/a")}}, []string{"live h2", "live h3", "live h3"}},
+		"files on another disk": {
+			fleet{tasks: tasks{{Size: wire.Resources{Disk: 9}, OtherDisk: 9}, {Size: wire.Resources{Disk: 9}, OtherDisk: 8}}},
+			[]string{"live", `blocked : host "h3" has no room: it needs 1 B of disk`},
 		},
 		"a small task makes room for a checkpoint": {
 			fleet{tasks: tasks{{SourceExtra: memory(100)}, {SourceExtra: memory(101)}, plain}, free: [3]uint64{0, 999, 999}},

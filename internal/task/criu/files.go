@@ -76,6 +76,8 @@ func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Re
 	survey, err := files.Look(ctx, task, mover.MaxNeeds-transit.NeedsRoom-len(report.Needs))
 	report.Needs = append(report.Needs, survey.Needs...)
 	report.Disk += survey.Disk
+	report.OtherDisk += survey.OtherDisk
+	report.Paths = append(report.Paths, survey.Paths...)
 	report.Memory += survey.Memory
 	for _, o := range survey.Obstacles {
 		report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})

@@ -102,17 +102,22 @@ func (r *Receiver) claim(ctx context.Context) error {
 	fresh := slices.DeleteFunc(slices.Clone(r.places[r.claimed:]), func(p *place) bool { return !p.isClaimed() })
 	if r.claimed = len(r.places); len(fresh) == 0 {
 		return nil
-	} else if err := os.MkdirAll(r.task.Ledger.dir(), 0o700); err != nil {
+	} else if err := r.awaitClaims(ctx, func(others []message) error { return r.addClaims(fresh, others) }); err != nil {
+		return err
+	}
+	return r.checkAlone()
+}
+
+// awaitClaims is [Ledger.withClaims], but tries again while f says to, unless the task is frozen.
+func (r *Receiver) awaitClaims(ctx context.Context, f func(others []message) error) error {
+	if err := os.MkdirAll(r.task.Ledger.dir(), 0o700); err != nil {
 		return err
 	}
 	for end := time.Now().Add(fillPatience); ; mover.Progress(ctx) {
-		err := r.task.Ledger.withClaims(func(others []message) error { return r.addClaims(fresh, others) })
-		if o, is := errors.AsType[*Obstacle](err); is && o.Remedy == remedyRetry && !r.final && time.Now().Before(end) && wait.For(ctx, nap) {
-			continue
-		} else if err != nil {
+		err := r.task.Ledger.withClaims(f)
+		if o, is := errors.AsType[*Obstacle](err); !is || o.Remedy != remedyRetry || r.final || time.Now().After(end) || !wait.For(ctx, nap) {
 			return err
 		}
-		return r.checkAlone()
 	}
 }
 
@@ -132,27 +137,35 @@ func (r *Receiver) addClaims(places []*place, others []message) error {
 		}
 		ours = append(ours, c)
 	}
-	f, err := r.task.Ledger.create("."+rand.Text()+claimSuffix, os.O_EXCL)
-	if err != nil {
-		return err
+	f, err := r.task.Ledger.addClaim(ours)
+	if f != nil {
+		r.claims = append(r.claims, f)
 	}
-	r.claims = append(r.claims, f)
+	return err
+}
+
+// addClaim returns a file that must be given to unclaim, even with an error.
+func (l Ledger) addClaim(ours []message) (*os.File, error) {
+	f, err := l.create("."+rand.Text()+claimSuffix, os.O_EXCL)
+	if err != nil {
+		return nil, err
+	}
 	out := newEncoder(f)
 	for _, c := range ours {
 		out.put(c)
 	}
-	return cmp.Or(os.NewSyscallError("flock", unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)), out.flush())
+	return f, cmp.Or(os.NewSyscallError("flock", unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)), out.flush())
 }
 
 func beingBrought(remedy, path string) error {
 	return obstacle(remedy, "another task is bringing %s to the target", path)
 }
 
-func (r *Receiver) unclaim() (err error) {
-	for _, f := range r.claims {
+func unclaim(claims *[]*os.File) (err error) {
+	for _, f := range *claims {
 		err = errors.Join(err, os.RemoveAll(f.Name()), f.Close())
 	}
-	r.claims = nil
+	*claims = nil
 	return err
 }
 

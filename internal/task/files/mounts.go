@@ -50,6 +50,12 @@ func (t mountTable) of(s status) *mountinfo.Info {
 	return new(mountinfo.Info)
 }
 
+// systemOf returns a number for a file's file system. Its device would tell a btrfs's subvolumes apart.
+func (t mountTable) systemOf(s status) uint64 {
+	m := t.of(s)
+	return unix.Mkdev(uint32(m.Major), uint32(m.Minor))
+}
+
 // shown reports whether no other mount hides one.
 func shown(m *mountinfo.Info) bool {
 	s, err := statAt(atCwd, m.Mountpoint, cachedOnly)

@@ -50,8 +50,10 @@ type Receiver struct {
 	complete bool
 
 	claims  []*os.File
-	claimed int     // how many of the places those cover
-	watcher watcher // of the file that is being written
+	room    []*os.File      // claims that end with the round
+	needs   map[uint64]need // that have yet to be claimed, by file system
+	claimed int             // how many of the places those cover
+	watcher watcher         // of the file that is being written
 
 	unsynced  *syncer
 	synced    time.Time // as in a window
@@ -77,6 +79,9 @@ type place struct {
 	// written says that it has had a window, and inUse that another task reads it too.
 	written, inUse bool
 }
+
+// stored returns where its files take room.
+func (p *place) stored() string { return cmp.Or(p.upper, p.path) }
 
 // An arrived file is one that the task has here.
 type arrived struct {
@@ -115,7 +120,7 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
-		arrived: map[string]*arrived{}, asides: map[uint64]string{}, hidden: map[string]string{}, declined: map[string]bool{},
+		arrived: map[string]*arrived{}, asides: map[uint64]string{}, needs: map[uint64]need{}, hidden: map[string]string{}, declined: map[string]bool{},
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(), synced: coarseNow(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
@@ -256,7 +261,7 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	case opAncestor:
 		return r.makeAncestor(p, m)
 	case opExpect:
-		return p.expect(m.names)
+		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)))
 	case opSame:
 		return r.checkSame(ctx, p, m)
 	case opRemove:
@@ -273,6 +278,8 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 		return malformed(m)
 	}
 	if err := r.claim(ctx); err != nil {
+		return err
+	} else if err := r.claimRoom(ctx); err != nil {
 		return err
 	}
 	name := m.path
@@ -349,7 +356,7 @@ func (r *Receiver) locatePrivate(p *place) error {
 		return err
 	}
 	p.upper, p.allocate = trees[i].Upper, trees[i].Allocate
-	stored := cmp.Or(p.upper, p.path)
+	stored := p.stored()
 	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err
 	}
@@ -477,7 +484,7 @@ func (r *Receiver) endRound(final bool) error {
 	jobs.Go(r.journal.sync)
 	jobs.Go(r.unsynced.sync)
 	r.synced = coarseNow()
-	return jobs.Wait()
+	return cmp.Or(jobs.Wait(), unclaim(&r.room))
 }
 
 func (r *Receiver) finishDirs() error {
@@ -627,5 +634,5 @@ func (r *Receiver) close() (err error) {
 	r.file, r.bells = nil, nil
 	r.unsynced.close()
 	r.watcher.close()
-	return errors.Join(err, r.unclaim())
+	return errors.Join(err, unclaim(&r.claims), unclaim(&r.room))
 }

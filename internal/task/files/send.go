@@ -228,6 +228,9 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (err error
 	if s.rounds == 1 && sizeOf(names) > largeCopy {
 		mover.BeginRound(ctx, sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { return n.channel.silent })))
 	}
+	if s.rounds == 1 {
+		p.askForRoom(names)
+	}
 	if err := p.mirror(names); err != nil {
 		return err
 	}

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dustin/go-humanize"
-
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/task/headroom"
 )
@@ -20,6 +18,10 @@ import (
 type Survey struct {
 	// Size is what a target that shares nothing but remote storage needs, if it has the files that the task only reads.
 	Size
+	// OtherDisk is the part of Disk that is not on the ledger's file system.
+	OtherDisk uint64
+	// Paths are the first of those among the machine's files that the task may write.
+	Paths []string
 	// Obstacles hold for every target.
 	Obstacles []*Obstacle
 	// Needs is for [CheckTarget].
@@ -50,6 +52,9 @@ func (c claim) weight() int {
 
 // minRoomClaim lets small regions move to a crowded disk.
 const minRoomClaim = 1 << 20
+
+// maxPaths is more than a report to the store has room for.
+const maxPaths = 64
 
 // Look surveys a running task's files, and changes nothing. Needs gets as many claims as fit in maxNeeds bytes, the
 // weightiest first. A move checks them all before the freeze.
@@ -103,14 +108,26 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	size := sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { // the target may have its own
 		return !private && !n.mine && r.flags&(flagReadOnly|flagPartial) != 0
 	}))
-	if inMemory(cmp.Or(r.upper, r.path)) {
+	if stored := cmp.Or(r.upper, r.path); inMemory(stored) {
 		survey.Memory += size
-	} else {
-		survey.Disk += size
+	} else if survey.Disk += size; size >= minRoomClaim {
+		if mount, other := p.otherDisk(stored); other {
+			survey.OtherDisk += size
+			if private { // whose place only the target's runtime knows
+				claims = append(claims, claim{path: mount.path, inode: mount.inode, size: int64(size), room: true})
+			}
+		}
+	}
+	own := func(path string) { survey.Paths = append(survey.Paths, path)[:min(len(survey.Paths)+1, maxPaths)] }
+	if !private && r.flags.letWrite(false) {
+		own(r.given)
 	}
 	dirs := map[string]status{}
 	for _, n := range names {
 		if !private && n.mine && n.isRegular() {
+			if r.flags.has(flagPartial) {
+				own(n.path)
+			}
 			dir := filepath.Dir(n.path)
 			if _, known := dirs[dir]; !known {
 				dirs[dir], _ = lstat(dir)
@@ -125,6 +142,17 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), refusal: Obstacle{Remedy: string(outline)}, room: true})
 	}
 	return claims, err
+}
+
+// otherDisk returns the root of a path's mount, if that is certainly of another file system than the ledger's.
+func (p *pass) otherDisk(path string) (mount entry, other bool) {
+	s, err := stat(path)
+	dir, _ := resolve(p.task.Ledger.dir())
+	_, ledger, ledgerErr := nearest(dir)
+	if mount.path = p.mounts.of(s).Mountpoint; err == nil {
+		mount.status, err = stat(mount.path)
+	}
+	return mount, err == nil && ledgerErr == nil && p.mounts.systemOf(s) != p.mounts.systemOf(ledger)
 }
 
 // CheckTarget returns what on this machine is certainly in the way of the task whose survey had those needs.
@@ -159,7 +187,7 @@ func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 			}
 			// Files that the task has left here would be replaced.
 			if free, err := headroom.Disk(c.path); err == nil && free < uint64(c.size) && len(record.left) == 0 {
-				obstacles = append(obstacles, obstacle("make room there", "%s needs %s, and its file system has %s free", c.path, humanize.IBytes(uint64(c.size)), humanize.IBytes(free)))
+				obstacles = append(obstacles, noRoom(c.path, uint64(c.size), free))
 			}
 		case c.refusal.Reason != "":
 			obstacles = append(obstacles, &c.refusal)

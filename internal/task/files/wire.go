@@ -27,7 +27,7 @@ const (
 	opAlias                  // the absolute path other must lead to path
 	opRefuse                 // unless it is shared, the move fails for the reason other, with the remedy in names
 	opAncestor               // a directory above it, by its absolute path
-	opExpect                 // the target's own files must include names
+	opExpect                 // the target's own files must include names, and its file system have room for size
 	opSame                   // its own file must have the SHA-256 in data
 	opRemove
 	opDir

@@ -79,7 +79,7 @@ func (r *Runtime) sharesMachine(peer addr.Locator) bool {
 func assessmentOf(report mover.Report) wire.Assessment {
 	a := wire.Assessment{
 		Size: wire.Resources{Memory: report.Memory, Disk: report.Disk}, StopTimeout: report.StopTimeout, Needs: report.Needs,
-		SourceExtra: wire.Resources(report.SourceExtra), TargetExtra: wire.Resources(report.TargetExtra), Scheduled: report.Scheduled,
+		SourceExtra: wire.Resources(report.SourceExtra), TargetExtra: wire.Resources(report.TargetExtra), Scheduled: report.Scheduled, OtherDisk: report.OtherDisk,
 	}
 	passing := func(o mover.Obstacle) bool { return o.Passing }
 	if i := slices.IndexFunc(report.Obstacles, passing); i >= 0 && a.Size == (wire.Resources{}) { // it hides the size
@@ -93,6 +93,7 @@ func assessmentOf(report mover.Report) wire.Assessment {
 		}
 	}
 	a.Obstacle, a.Remedy = strings.Join(reasons, "; "), strings.Join(slices.Compact(remedies), "; ")
+	a.AddPaths(report.Paths)
 	switch {
 	case report.ColdPolicy == mover.ForbidCold:
 		a.Cold = wire.ColdForbidden
