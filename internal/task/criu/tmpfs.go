@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/mover"
 )
 
 // CRIU runs tar and gzip for each tmpfs, at 7 ms on either side, and a container has five that are nearly empty. So the
@@ -93,15 +96,39 @@ func eachTmpfs(tree Tree, external []string, visit func(*mountinfo.Info)) error 
 // takeTmpfs adds a frozen container's small ones to its images. It returns CRIU's names for them, and for the large ones.
 func takeTmpfs(tree Tree, external []string, large []largeTmpfs, images Images) (names []string, err error) {
 	var all []tmpfs
+	var unfit error
 	err = eachTmpfs(tree, external, func(m *mountinfo.Info) {
 		if i := slices.IndexFunc(large, func(t largeTmpfs) bool { return t.is(m) }); i >= 0 {
 			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, large[i].key()))
 		} else if root, err := readTmpfs(m); err == nil {
 			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, tmpfsKey(len(all))))
 			all = append(all, tmpfs{m.Source, strings.Split(m.VFSOptions, ","), root})
+		} else {
+			unfit = cmp.Or(unfit, checkPackable(m))
 		}
 	})
-	return names, cmp.Or(err, images.writeJSON(tmpfsName, all))
+	return names, cmp.Or(err, unfit, images.writeJSON(tmpfsName, all))
+}
+
+// checkPackable fails if CRIU's tar would split the names of a pipe in a tmpfs, or drop a socket's file.
+func checkPackable(m *mountinfo.Info) error {
+	return filepath.Walk(m.Mountpoint, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		switch s := info.Sys().(*syscall.Stat_t); {
+		case s.Dev != deviceOf(m) && info.IsDir():
+			return filepath.SkipDir
+		case s.Dev != deviceOf(m):
+		case info.Mode()&fs.ModeSocket != 0, info.Mode()&(fs.ModeNamedPipe|fs.ModeDevice) != 0 && s.Nlink > 1:
+			return mover.Obstacle{Reason: fmt.Sprintf("the container made %s during the move, in a tmpfs that was not copied ahead", path), Remedy: "try again", Passing: true}
+		}
+		return nil
+	})
+}
+
+func (n node) hasSocket() bool {
+	return n.Mode&unix.S_IFMT == unix.S_IFSOCK || slices.ContainsFunc(n.Children, node.hasSocket)
 }
 
 func isPlainTmpfs(m *mountinfo.Info, all []*mountinfo.Info, external []string) bool {

@@ -15,6 +15,8 @@ type largeTmpfs struct {
 	Device  uint64 `json:"device"`
 	Source  string `json:"source"`
 	Options string `json:"options"`
+	// Point is where the container has it, if that moves cold.
+	Point string `json:"point,omitempty"`
 	// top is a mount of it that is in no namespace.
 	top *os.File
 }
@@ -37,7 +39,7 @@ func isLargeTmpfs(dir int) bool {
 	return uncounted || (s.Blocks-s.Bfree)*uint64(s.Bsize)+(s.Files-s.Ffree)*nodeSize >= smallTmpfs/2
 }
 
-// findLargeTmpfs opens a running container's, and any small one that the freeze would leave to CRIU's tar, which loses things.
+// findLargeTmpfs opens a running container's, and any small one that the freeze might leave to CRIU's tar, which loses things.
 func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) {
 	err = eachTmpfs(tree, external, func(m *mountinfo.Info) {
 		place, err := openMount(m)
@@ -46,12 +48,12 @@ func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) 
 		}
 		defer func() { _ = unix.Close(place) }()
 		if !isLargeTmpfs(place) {
-			if _, err := readTmpfs(m); err == nil {
+			if root, err := readTmpfs(m); err == nil && !root.hasSocket() {
 				return
 			}
 		}
 		if top, err := uncover(place); err == nil {
-			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, os.NewFile(uintptr(top), m.Mountpoint)})
+			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, "", os.NewFile(uintptr(top), m.Mountpoint)})
 		}
 	})
 	return all, err
@@ -59,6 +61,9 @@ func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) 
 
 // create makes the target's. It gets its limits later, since a round may add to it before it takes away.
 func (t *largeTmpfs) create() error {
+	if t.top != nil { // it is the source's, which an abort will need
+		return nil
+	}
 	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("fsopen", err)

@@ -47,8 +47,8 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 		if in.arrived, err = r.known(s, m); err == nil {
 			in.file, err = s.open(unix.O_WRONLY)
 		}
-	case p.flags.has(flagPrivate) && m.path == "": // the runtime may have mounted this very file
-		in.arrived = &arrived{place: p, attrs: m.attrs}
+	case p.flags.has(flagPrivate) && (m.path == "" || r.mayBeMountedOn(s)): // the runtime may have mounted this very file
+		in.arrived = &arrived{place: p, rel: m.path, attrs: m.attrs}
 		r.arrived[s.path] = in.arrived
 		in.file, err = s.open(unix.O_WRONLY | unix.O_TRUNC)
 	default:

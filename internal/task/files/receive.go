@@ -48,6 +48,7 @@ type Receiver struct {
 	rounds   uint64 // that have ended
 	final    bool   // the present one is the last
 	complete bool
+	mounted  bool // a container has its trees already
 
 	claims  []*os.File
 	room    []*os.File      // claims that end with the round

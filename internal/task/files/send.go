@@ -51,7 +51,8 @@ type Sender struct {
 	paged    int // the blocks that have been given their pages' hashes
 	buf      [blockSize]byte
 
-	rounds uint64 // that have begun
+	rounds       uint64 // that have begun
+	dropsSockets bool
 
 	recording sync.WaitGroup
 	recordErr error
@@ -364,6 +365,9 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 		return nil, err
 	}
 	for _, e := range entries {
+		if p.dropsSockets && e.isSocket() {
+			continue
+		}
 		n := &name{entry: e, channel: c, mine: !c.flags.has(flagReadOnly)}
 		if c.uses != nil {
 			n.use = c.uses(e.path)
