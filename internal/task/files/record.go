@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -275,7 +276,7 @@ var errHidden = errors.New("another mount hides it")
 func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
 	if !shown(m) {
 		return system, errHidden
-	} else if system, err = systemOf(m); err != nil {
+	} else if system, err = systemOf(m.Mountpoint); err != nil {
 		return system, err
 	}
 	if r.events == nil {
@@ -285,15 +286,17 @@ func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
 		return system, fmt.Errorf("%s has no file handles", m.FSType)
 	}
 	err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, openEvents, atCwd, m.Mountpoint)
-	if err == nil && !isReadOnly(m) {
+	if errors.Is(err, unix.EXDEV) && m.FSType == "btrfs" && !isReadOnly(m) && strings.HasPrefix(m.VFSOptions, "rw") {
+		return r.markBtrfs(m, system)
+	} else if err == nil && !isReadOnly(m) {
 		err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changeEvents|unix.FAN_ONDIR, atCwd, m.Mountpoint)
 	}
 	return system, os.NewSyscallError("fanotify_mark", err)
 }
 
-func systemOf(m *mountinfo.Info) (system [8]byte, err error) {
+func systemOf(path string) (system [8]byte, err error) {
 	var s unix.Statfs_t
-	err = unix.Statfs(m.Mountpoint, &s)
+	err = unix.Statfs(path, &s)
 	binary.NativeEndian.PutUint32(system[:], uint32(s.Fsid.Val[0]))
 	binary.NativeEndian.PutUint32(system[4:], uint32(s.Fsid.Val[1]))
 	return system, os.NewSyscallError("statfs", err)
@@ -304,7 +307,10 @@ func (m *watchedMount) replaced() bool {
 	if m.blind != nil || isRemote(m.Info) {
 		return false
 	}
-	system, err := systemOf(m.Info)
+	system, err := systemOf(m.Mountpoint)
+	if m.FSType == "btrfs" { // see markBtrfs
+		copy(system[4:], m.system[4:])
+	}
 	return err == nil && system != m.system && shown(m.Info)
 }
 
