@@ -208,7 +208,7 @@ func (u *users) look(task []int, frozen bool, due func(key string) bool) (err er
 		}
 		process := proc + "/" + e.Name()
 		namespace, err := os.Readlink(process + "/ns/mnt")
-		if err != nil || ours[namespace] {
+		if err != nil || ours[namespace] || frozen && seen[namespace] {
 			continue
 		}
 		name, _ := os.ReadFile(process + "/comm")

@@ -1,0 +1,13 @@
+# A move filled a hole in a tmpfs file
+
+**Found by** an independent test of moves, with `holds-random-files-and-memory` and its `late-holes`, on starved cores.
+
+**How it showed.** A file's contents were right, but it had a page where the task had punched a hole. Once that was on the source of an aborted move.
+
+**Cause.** A round hashes a file through a mapping, after `mincore` has found the pages there. If the task punched one in between, the read gave the file a new page.
+
+**Fix.** The mapping is registered with a userfaultfd that turns a missing page into `SIGBUS`, which the comparison already survives. Without one, the file is read until the freeze.
+
+**Test.** `TestAComparisonFillsNoHoleThatWasPunchedUnderIt`. The script no longer leaves out `late-holes`.
+
+**Cost.** One call for each mapping, before the freeze.
