@@ -143,9 +143,9 @@ func TestAMappedFileThatIsBeingWrittenIsNotStale(t *testing.T) {
 		}
 	}()
 	p := pass{areas: map[int]map[inode][]*procfs.ProcMap{}}
-	for stale, tries := false, 0; tries < 200 && err == nil; tries++ {
-		if stale, err = p.showsOtherData(os.Getpid(), f, file.inode); stale {
-			t.Fatal("a mapping of the present file was called stale")
+	for range 200 {
+		if stale, err := p.showsOtherData(os.Getpid(), f, file.inode); stale || err != nil {
+			t.Fatal("a mapping of the present file was called stale:", err)
 		}
 	}
 	must(t, err, f.Close())
