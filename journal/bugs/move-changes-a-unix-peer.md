@@ -12,6 +12,6 @@ The refusal of a connection from another user is gone.
 
 **Tests.** `TestStateIsCarried` (`socket_pairs`, `unix_clients`, `ended_client`, and the guard `waiting_client`), and both scripts. Tasks that are not root's cannot move on the test machine, so only changes of the effective user were run.
 
-**Cost.** A visit to each holder of such a connection, in the freeze. A target of 0.5 ignores the new field, and names root as before. Another user's connection that has yet to be accepted ends the freeze.
+**Cost.** A visit to each holder of such a connection, in the freeze. An earlier release as the target ignores the new field, so a connection from another user comes with a stream at which that fails. Another user's connection that has yet to be accepted ends the freeze.
 
 **What is left.** The note holds a process, and not its number, so one that has ended cannot be named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.

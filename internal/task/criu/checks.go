@@ -56,7 +56,7 @@ var checks = []check{
 	}, remedy: "close it"},
 	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
-	{at: dumping, tree: checkNoUnnamed, remedy: "link or close it, or make it with O_EXCL"},
+	{at: running | dumping, tree: checkUnnamedUnmapped, remedy: "link or unmap it, or make it with O_EXCL"},
 	{at: running, tree: checkDatabases},
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},

@@ -50,21 +50,17 @@ func setCounter(s subject, c counter) error {
 }
 
 // readSemaphores returns the descriptors of each eventfd with EFD_SEMAPHORE.
-func readSemaphores(tree Tree, view *hiddenView) (all []holders, err error) {
-	var firsts []descriptor
-	err = eachDescriptor(tree, func(d descriptor) error {
+func readSemaphores(tree Tree, view *hiddenView) ([]holders, error) {
+	var found openings
+	err := eachDescriptor(tree, func(d descriptor) error {
 		if d.name != eventfdName {
 			return nil
 		} else if is, err := view.of(d.pid).File(d.number).IsSemaphore(); !is {
 			return err
 		}
-		at := slices.IndexFunc(firsts, d.isTwin)
-		if at < 0 {
-			at, firsts, all = len(all), append(firsts, d), append(all, nil)
-		}
-		return all[at].add(d)
+		return found.add(d)
 	})
-	return all, cmp.Or(err, view.err)
+	return found.all, cmp.Or(err, view.err)
 }
 
 // remakeSemaphores has a restored tree put new ones in the place of what CRIU has made. The inventory has their counts.

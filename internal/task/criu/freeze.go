@@ -116,6 +116,11 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 		} else if err := found.Databases.announce(f.out); err != nil {
 			return err
 		}
+		if found.isDemanding() {
+			if err := f.out.stream(demandStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(true) }); err != nil {
+				return err
+			}
+		}
 		return f.out.stream(prefix+omittedName, func(to io.Writer) error { return json.NewEncoder(to).Encode(found) })
 	})
 	return nil

@@ -19,11 +19,27 @@ type heldFD struct {
 	Flags uint64
 }
 
+func (h heldFD) in(ids map[int]int) descriptor { return descriptor{pid: ids[h.Process], number: h.FD} }
+
 func (all *holders) add(d descriptor) error {
 	info, err := d.info()
 	flags, unread := descriptorFlags(info)
 	*all = append(*all, heldFD{d.process.ownID, d.number, flags})
 	return cmp.Or(err, unread)
+}
+
+// openings sorts descriptors by their open files.
+type openings struct {
+	firsts []descriptor
+	all    []holders
+}
+
+func (o *openings) add(d descriptor) error {
+	at := slices.IndexFunc(o.firsts, d.isTwin)
+	if at < 0 {
+		at, o.firsts, o.all = len(o.all), append(o.firsts, d), append(o.all, nil)
+	}
+	return o.all[at].add(d)
 }
 
 // give puts one of the caller's open files in their place.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"perch.example/perch/internal/task/criu/trace"
 )
@@ -25,6 +26,8 @@ type omitted struct {
 	Semaphores  []holders     `json:"semaphores,omitempty"`
 	Peers       []unixPeer    `json:"peers,omitempty"`
 	Stops       []waitingStop `json:"stops,omitempty"`
+	Unnamed     []unnamedFile `json:"unnamed,omitempty"`
+	Terminals   []uint32      `json:"terminals,omitempty"`
 	Told        []toldSet     `json:"told,omitempty"`
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
 	CgroupFiles []string      `json:"cgroup_files,omitempty"`
@@ -35,7 +38,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [11]error
+	var errs [13]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
@@ -48,8 +51,18 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.CgroupFiles, errs[8] = readCgroupFiles(tree)
 	o.Databases, errs[9] = readDatabases(tree)
 	o.Peers, errs[10] = readPeers(tree, view)
+	o.Unnamed, errs[11] = readUnnamed(tree)
+	o.Terminals, errs[12] = readTerminals(tree)
 	o.Stops = tree.brake.stops()
 	return errors.Join(errs[:]...)
+}
+
+// demandStream comes with what earlier releases refused at the source. As targets they would lose that without a word, but
+// they fail at a stream that they do not know.
+const demandStream = carrierPrefix + "an O_TMPFILE or another user's Unix connection"
+
+func (o *omitted) isDemanding() bool {
+	return o.Unnamed != nil || slices.ContainsFunc(o.Peers, func(p unixPeer) bool { return p.foreign })
 }
 
 // during runs a restore, and has it count the time since the dump.
@@ -117,6 +130,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	}
 	if err := remakeSemaphores(tree, ids, o.Semaphores); err != nil {
 		return fmt.Errorf("restore an eventfd with EFD_SEMAPHORE: %w", err)
+	}
+	if err := remakeUnnamed(tree, ids, o.Unnamed); err != nil {
+		return fmt.Errorf("restore a file that was made with O_TMPFILE: %w", err)
 	}
 	if err := restorePeers(tree, ids, o.Peers); err != nil {
 		return fmt.Errorf("restore what SO_PEERCRED says of a Unix socket: %w", err)

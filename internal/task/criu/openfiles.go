@@ -11,27 +11,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/task/criu/precopy"
 )
 
 // CRIU takes the target's files for the very ones that the task had. This file finds where a copy is not as good.
-
-// checkNoUnnamed fails for a file that may yet be given its first name, since CRIU restores it as one that was deleted.
-func checkNoUnnamed(tree Tree) error {
-	return eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasSuffix(d.name, deletedMark) {
-			return nil
-		}
-		return d.borrow(func(fd int) error {
-			flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-			if err == nil && flags&unix.O_TMPFILE == unix.O_TMPFILE && precopy.MayHaveLinkable(d.pid) {
-				return errors.New("a file that was made with O_TMPFILE could not be linked after a move")
-			}
-			return err
-		})
-	})
-}
 
 // An openFile has what a descriptor must still show after a restore.
 type openFile struct {

@@ -21,6 +21,8 @@ import (
 type unixPeer struct {
 	Process, FD int
 	Peer        identity
+
+	foreign bool // it was accepted from another user than its own or root
 }
 
 // readPeer returns nil for a socket that names nobody. ownIDs has those of a tree's processes.
@@ -67,19 +69,25 @@ func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
 		if seen[d.name] {
 			return nil
 		}
-		all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer}), true
-		return d.borrow(func(fd int) error { return checkAccepted(subject{d, view, nil}, fd) })
+		return d.borrow(func(fd int) error {
+			var own unix.Stat_t
+			err := unix.Fstat(fd, &own)
+			_, unconnected := unix.Getpeername(fd)
+			foreign := peer.User != 0 && peer.User != own.Uid && unconnected == nil && unixName(unix.Getsockname(fd)) != ""
+			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, foreign}), true; err != nil || own.Uid == 0 {
+				return os.NewSyscallError("fstat", err)
+			}
+			return checkAccepted(subject{d, view, nil}, fd)
+		})
 	})
 	return all, err
 }
 
 var errUnaccepted = errors.New("a Unix connection has yet to be accepted, and after a move would seem to be root's")
 
-// checkAccepted passes root's own.
 func checkAccepted(s subject, fd int) error {
-	var socket unix.Stat_t
-	if err := unix.Fstat(fd, &socket); err != nil || socket.Uid == 0 || unixName(unix.Getpeername(fd)) == "" {
-		return os.NewSyscallError("fstat", err)
+	if unixName(unix.Getpeername(fd)) == "" {
+		return nil
 	}
 	state, err := s.file().Unix()
 	if err = cmp.Or(s.view.err, err); err == nil && state.Peer == 0 && !state.ShutForReading {

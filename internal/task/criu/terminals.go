@@ -3,6 +3,7 @@ package criu
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -87,4 +88,31 @@ func typeEOFs(s subject, masters []int) (err error) {
 		}))
 	}
 	return err
+}
+
+// readTerminals returns the numbers of a program's. A container has a devpts of its own.
+func readTerminals(tree Tree) (all []uint32, err error) {
+	err = eachDescriptor(tree, func(d descriptor) error {
+		if tree.Container || d.name != "/dev/ptmx" && d.name != "/dev/pts/ptmx" {
+			return nil
+		}
+		return d.borrow(func(fd int) error {
+			number, err := unix.IoctlGetUint32(fd, unix.TIOCGPTN)
+			all = append(all, number)
+			return os.NewSyscallError("ioctl", err)
+		})
+	})
+	return all, err
+}
+
+// freeTerminals gives the supervisor's mounts a new devpts if the machine's has given one of those numbers away.
+func freeTerminals(all []uint32) error {
+	for _, number := range all {
+		var taken unix.Stat_t
+		if unix.Stat(fmt.Sprint("/dev/pts/", number), &taken) == nil {
+			options := fmt.Sprint("ptmxmode=666,mode=600,gid=", taken.Gid)
+			return os.NewSyscallError("mount", unix.Mount("devpts", "/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, options))
+		}
+	}
+	return nil
 }

@@ -540,6 +540,25 @@ static int ended_maker(void) {
 	return names(served, maker, 0);
 }
 
+static int unnamed_file(void) {
+	char data[9];
+	struct stat file;
+	int fd = open("/run", O_TMPFILE | O_RDWR, 0640), twin = dup(fd), reader = open("/proc/self/fd/3", O_RDONLY);
+	if (write(fd, "ab", 2) < 0 || pwrite(fd, "z", 1, HALF) < 0 || flock(fd, LOCK_EX) || fchown(fd, 7, 8)) abort();
+	await_move();
+	return write(twin, "c", 1) && write(fd, "d", 1) && read(reader, data, 4) && !memcmp(data, "abcd", 4) && pread(fd, data, 9, HALF) == 1 && *data == 'z' &&
+		flock(reader, LOCK_SH | LOCK_NB) && !linkat(fd, "", AT_FDCWD, "/run/named", AT_EMPTY_PATH) && !stat("/run/named", &file) &&
+		file.st_uid == 7 && (file.st_mode & 0777) == 0640 && file.st_blocks * 512 <= HALF;
+}
+
+static int idle_terminal(void) { // whose number the source still has as the copy is restored
+	char line[9];
+	int master, slave;
+	if (openpty(&master, &slave, 0, 0, 0)) return 0;
+	await_move();
+	return write(master, "hi\n", 3) > 0 && read(open(ptsname(master), O_RDONLY | O_NOCTTY), line, sizeof line) == 3;
+}
+
 // The rest cannot be carried.
 
 static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
@@ -646,6 +665,8 @@ int main(int count, char **words) {
 	HABIT(ended_client);
 	HABIT(file_event);
 	HABIT(ended_maker);
+	HABIT(unnamed_file);
+	HABIT(idle_terminal);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
