@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"os/exec"
+	"syscall"
 	"time"
 
 	"perch.example/perch/addr"
@@ -114,6 +115,9 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 			return err
 		}
 		report, err = mover.Check(ctx, m.Inner, t)
+		if full := m.notes.CheckRoom(); full != nil {
+			report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: "its host cannot note the move: " + full.Error(), Remedy: "make room on that disk", EvenCold: true})
+		}
 		report.Needs = prependNeeds(report.Needs, n.Engine(), facts.Needs)
 		// Stopping a fleeting container would remove it, files and all.
 		report.Cold, report.ColdPolicy, report.StopTimeout = facts.Fleeting == "", mover.ColdPolicy(facts.ColdPolicy()), facts.StopTimeout
@@ -300,13 +304,13 @@ func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
 // then starts the containers.
 func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 	n.Stage = transit.Restarting
-	if err := m.notes.Save(n); err != nil {
+	if err := m.notes.End(n); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, restartPatience)
 	defer cancel()
 	err := m.inTurn(ctx, n.Task, enginePatience, func(ctx context.Context, turn *turn) error { return m.advanceNoted(ctx, turn, n.Token) })
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || errors.Is(err, syscall.ENOSPC) || err != nil && m.notes.CheckRoom() != nil { // a full disk passes too
 		return nil
 	}
 	return err
@@ -317,7 +321,7 @@ func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	n, err := m.notes.Get(t.Token)
 	if n != nil && n.Moving() {
 		n.Stage = stageAfter(n.Stage, t)
-		err = m.notes.Save(n)
+		err = m.notes.End(n)
 		defer m.poke()
 	}
 	return errors.Join(err, m.Inner.Discard(ctx, t))

@@ -506,7 +506,11 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 			}
 			return err
 		}
-		a, err := r.create(p, s, m, stampOf(file), func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) })
+		link := func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) }
+		if first.borrowed != nil { // only the journal will tell this name from the machine's
+			link = r.durably(p, link)
+		}
+		a, err := r.create(p, s, m, stampOf(file), link)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -76,26 +77,54 @@ func (l Ledger) withClaims(f func(others []message) error) error {
 }
 
 // CheckUnclaimed fails if another task's files are arriving in a program's volumes. Its recorder must have declared them.
-func (l Ledger) CheckUnclaimed(v Volumes) (err error) {
+func (l Ledger) CheckUnclaimed(v Volumes) error {
 	dirs, _ := v.locate()
-	for end := time.Now().Add(startPatience); len(dirs) > 0; time.Sleep(nap) {
-		err = unlessDisplaced(l.withClaims(func(others []message) error {
+	if len(dirs) == 0 {
+		return nil
+	}
+	err := l.awaitUnclaimed(func(path string) bool {
+		return slices.ContainsFunc(dirs, func(dir string) bool { return overlap(dir, path) })
+	})
+	for _, dir := range dirs {
+		_, missing := stat(dir) // the abort of an arrival removes it
+		err = cmp.Or(err, missing)
+	}
+	return err
+}
+
+// LedgersLink leads from a machine's directory to that of its ledgers.
+func LedgersLink(machine string) string { return filepath.Join(machine, "ledgers") }
+
+// CheckMountsUnclaimed fails if a container would share files that a task is bringing to a machine. Sources may have links.
+func CheckMountsUnclaimed(machine string, mounts []Mount) error {
+	return Ledger(filepath.Join(LedgersLink(machine), "none")).awaitUnclaimed(func(path string) bool {
+		return slices.ContainsFunc(mounts, func(m Mount) bool {
+			m.Source, _ = resolve(m.Source)
+			return m.Reaches(path, true)
+		})
+	})
+}
+
+func (l Ledger) awaitUnclaimed(needs func(path string) bool) error {
+	for end := time.Now().Add(startPatience); ; time.Sleep(nap) {
+		err := unlessDisplaced(l.withClaims(func(others []message) error {
 			for _, theirs := range others {
-				if theirs.flags.has(flagFresh) && slices.ContainsFunc(dirs, func(dir string) bool { return overlap(dir, theirs.path) }) {
+				if theirs.flags.has(flagFresh) && needs(theirs.path) {
 					return obstacle("choose another directory", "a task that is moving to this machine has %s", theirs.path)
 				}
 			}
 			return nil
 		}))
 		if err == nil || time.Now().After(end) {
-			break
+			return err
 		}
 	}
-	return err
 }
 
 // isClaimed reports whether a place is all the task's, though it is among the machine's files.
-func (p *place) isClaimed() bool { return !p.shared && !p.flags.has(flagPrivate|flagPartial) }
+func (p *place) isClaimed() bool {
+	return p.volume || !p.shared && !p.flags.has(flagPrivate|flagPartial)
+}
 
 // claim takes the places that are new, before any is changed.
 func (r *Receiver) claim(ctx context.Context) error {
@@ -126,7 +155,7 @@ func (r *Receiver) addClaims(places []*place, others []message) error {
 	for _, p := range places {
 		_, missing := lstat(p.path)
 		_, left := r.left[p.path]
-		c := message{op: opRegion, path: p.path, flags: p.flags | flagIf(missing != nil || left || !p.flags.has(flagReadOnly), flagFresh)}
+		c := message{op: opRegion, path: p.path, flags: p.flags | flagIf(missing != nil || left || p.volume || !p.flags.has(flagReadOnly), flagFresh)}
 		for _, theirs := range others {
 			if !overlap(c.path, theirs.path) || !(c.flags | theirs.flags).has(flagFresh) {
 				continue

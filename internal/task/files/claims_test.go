@@ -337,3 +337,20 @@ func TestAProgramThatStartsJustBeforeTheFreezeIsSeen(t *testing.T) {
 	refused(t, m.step(true), "task neighbour also uses")
 	m.abort(t)
 }
+
+func TestNoContainerJoinsAVolumeThatIsArriving(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Volume})
+	fill(t, a.dir, "state", "one")
+	m, machine, mounts := begin(a, b), t.TempDir(), []Mount{{fill(t, b.dir), "/data", true}}
+	must(t, os.Symlink(b.task.Ledger.dir(), LedgersLink(machine)), CheckMountsUnclaimed(machine, mounts), m.step(false))
+	must(t, CheckMountsUnclaimed(machine, []Mount{{"/", "/host", true}, {b.dir + "2", "/data", true}}))
+	refused(t, CheckMountsUnclaimed(machine, mounts), "is moving to this machine")
+	contained(t, b.dir)
+	refused(t, m.step(true), "the container of")
+	m.abort(t)
+	must(t, CheckMountsUnclaimed(machine, mounts))
+}

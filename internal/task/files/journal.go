@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -89,7 +90,7 @@ func (j *journal) end(settle func([]message) error) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(f.Name())
+	return cmp.Or(os.Remove(f.Name()), syncPath(filepath.Dir(f.Name()))) // or it would be settled again after a power cut
 }
 
 // Recover ends an arrival whose process has died, and does nothing while that lives. If every file had come, the move may

@@ -84,12 +84,20 @@ type record struct {
 
 // read takes a whole draft for the record, since its writer may have been killed as it synced.
 func (l Ledger) read() (record, error) {
-	r, whole, err := readRecord(string(l) + draftSuffix)
-	if !whole || err != nil {
-		r, _, err = readRecord(string(l) + recordSuffix)
+	for _, at := range []Ledger{l.inMemory(), l} {
+		if r, whole, err := readRecord(string(at) + draftSuffix); whole && err == nil {
+			return r, nil
+		}
 	}
+	r, _, err := readRecord(string(l) + recordSuffix)
 	return r, err
 }
+
+// overflowDir is a variable so that tests can have their own.
+var overflowDir = "/run/perch-ledgers"
+
+// inMemory has a draft that the disk had no room for, until the machine stops. A full disk is a usual reason to leave.
+func (l Ledger) inMemory() Ledger { return Ledger(filepath.Join(overflowDir, string(l))) }
 
 // readRecord never calls one of release 0.5 whole, since that did not count its messages.
 func readRecord(path string) (r record, whole bool, err error) {
@@ -125,6 +133,17 @@ func (l Ledger) write(r record) error {
 
 // draft writes a record that outlasts this process, and waits for no disk. It must be published.
 func (l Ledger) draft(r record) (*os.File, error) {
+	f, err := l.writeDraft(r)
+	if err == nil {
+		_ = os.Remove(string(l.inMemory()) + draftSuffix) // there seldom is one
+	} else if errors.Is(err, unix.ENOSPC) {
+		spare, unwritten := l.inMemory().writeDraft(r)
+		err = errors.Join(err, cmp.Or(unwritten, spare.Close()))
+	}
+	return f, err
+}
+
+func (l Ledger) writeDraft(r record) (*os.File, error) {
 	f, err := l.create(draftSuffix, os.O_TRUNC)
 	if err != nil {
 		return nil, err
@@ -198,6 +217,7 @@ func (l Ledger) Append(fd int, write func() int) error {
 
 // Drop removes the record of a task that will never need it.
 func (l Ledger) Drop() error {
+	_ = os.Remove(string(l.inMemory()) + draftSuffix)
 	return errors.Join(os.RemoveAll(string(l)+draftSuffix), os.RemoveAll(string(l)+recordSuffix), l.settle())
 }
 

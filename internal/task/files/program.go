@@ -26,6 +26,9 @@ const maxCopiedInput = 1 << 20
 // cacheDir is where Python keeps compiled code, which it checks against the source.
 const cacheDir = "__pycache__"
 
+// countersDirs have a file for each JVM.
+const countersDirs = "/tmp/hsperfdata_*"
+
 var (
 	systemDirs = []string{"/bin", "/boot", "/etc", "/lib", "/lib32", "/lib64", "/nix", "/run", "/sbin", "/snap", "/usr", "/var/cache", "/var/lib/sss"}
 	// Among those, dataDirs may hold a program's data, and settingsDirs what it needs in order to start.
@@ -35,7 +38,7 @@ var (
 	logDir = "/var/log"
 	// A link to one of scratchDirs, or of temporaryDirs, is taken to mean the machine's.
 	scratchDirs   = []string{"/", "/var/log", "/var/tmp"}
-	temporaryDirs = []string{"/tmp", "/dev/shm", "/tmp/hsperfdata_*"}
+	temporaryDirs = []string{"/tmp", "/dev/shm", countersDirs}
 	commonDirs    = slices.Concat(systemDirs, temporaryDirs, []string{
 		"/", "/home", "/home/*", "/home/*/.cache", "/home/*/.config", "/home/*/.local", "/home/*/.local/*", "/media", "/mnt", "/opt",
 		"/root", "/root/.cache", "/root/.config", "/root/.local", "/root/.local/*", "/run/lock", "/run/user", "/run/user/*", "/srv", "/usr/*",
@@ -65,6 +68,11 @@ func isCommon(dir string) bool {
 // isCache also knows the one in which CRIU, which runs among the program's processes, keeps what the kernel supports.
 func isCache(dir, name string) bool {
 	return name == cacheDir || dir == "/run" && strings.Contains(name, "criu.kdat")
+}
+
+// isOthersCounters reports whether a name is another JVM's. Each opens all of those as it starts, and removes the stale ones.
+func isOthersCounters(dir, name string, u use) bool {
+	return name != "." && !u.has(made) && matchesAny([]string{countersDirs}, dir)
 }
 
 // note passes a program's record on, for its next move.

@@ -74,6 +74,7 @@ type place struct {
 	proof    proof
 	shared   bool
 	upper    string   // of a layer
+	volume   bool     // which its runtime would give to any container
 	disk     *os.File // see [syncer.system]
 	room     *headroom.Gauge
 	allocate func(f *os.File, start, length int64) error // as in a [Tree]
@@ -262,7 +263,7 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	case opAncestor:
 		return r.makeAncestor(p, m)
 	case opExpect:
-		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)))
+		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)), r.notePlan(p, m))
 	case opSame:
 		return r.checkSame(ctx, p, m)
 	case opRemove:
@@ -356,7 +357,7 @@ func (r *Receiver) locatePrivate(p *place) error {
 	if p.root, err = trees[i].root(); err != nil {
 		return err
 	}
-	p.upper, p.allocate = trees[i].Upper, trees[i].Allocate
+	p.upper, p.allocate, p.volume = trees[i].Upper, trees[i].Allocate, trees[i].Kind == Volume
 	stored := p.stored()
 	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err

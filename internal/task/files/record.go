@@ -566,7 +566,9 @@ func (r *Recorder) heard() (h history, err error) {
 		common, systems := slices.ContainsFunc(paths, isCommon), slices.ContainsFunc(paths, isSystems)
 		forgotten := systems && !slices.ContainsFunc(paths, isSettings)
 		for _, path := range paths {
-			maps.DeleteFunc(d.names, func(name string, u use) bool { return forgotten && !u.has(changed) || isCache(path, name) })
+			maps.DeleteFunc(d.names, func(name string, u use) bool {
+				return forgotten && !u.has(changed) || isCache(path, name) || isOthersCounters(path, name, u)
+			})
 			h.dirs[path] = usedDir{map[string]use{}, common, systems}
 			for name, u := range d.names {
 				if !systems || u.has(changed) {

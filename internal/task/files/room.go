@@ -27,7 +27,7 @@ func (p *pass) askForRoom(names []*name) {
 }
 
 func noRoom(path string, need, free uint64) *Obstacle {
-	return obstacle("make room there", "%s needs %s, and its file system has %s free", path, humanize.IBytes(need), humanize.IBytes(free))
+	return obstacle("make room there, as by deleting what the task has left", "%s needs %s, and its file system has %s free", path, humanize.IBytes(need), humanize.IBytes(free))
 }
 
 // A need is what an arrival asks of one file system. It certainly takes least, since the machine has none of those files.

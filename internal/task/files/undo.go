@@ -23,7 +23,7 @@ func undo(steps []message) (failed error) {
 	}
 	var lost *window // all end at once
 	for _, w := range windows {
-		failed, lost = cmp.Or(failed, w.addLost(made)), &w
+		failed, lost = cmp.Or(failed, w.addLost(steps, made)), &w
 	}
 	paths := sortedKeys(made)
 	for _, path := range slices.Backward(paths) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,30 @@ func (r *Receiver) openWindow(p *place) error {
 	return r.journal.sync()
 }
 
+// plan tells the target which names a round will make among the machine's files, so that one sync covers them all. They
+// travel in the data of an opExpect, which 0.5 ignores.
+func (p *pass) plan(names []*name, stale map[string]*name) {
+	fresh := map[*channel][]string{}
+	for _, n := range names {
+		if c := n.channel; !c.silent && !c.flags.has(flagPrivate|flagPartial) && (p.names[n.path] == nil || stale[n.path] != nil) {
+			fresh[c] = append(fresh[c], n.rel)
+		}
+	}
+	for c, all := range fresh {
+		for some := range slices.Chunk(all, 1024) {
+			p.put(c, message{op: opExpect, flags: flagFresh, data: []byte(strings.Join(some, "\x00"))})
+		}
+	}
+}
+
+func (r *Receiver) notePlan(p *place, m message) error {
+	if !m.flags.has(flagFresh) || p.disk == nil || p.flags.has(flagPrivate) {
+		return nil
+	}
+	r.windowEnd = time.Time{} // so that the next change waits for a sync
+	return r.journal.add(message{op: opPlanned, other: p.path, names: strings.Split(string(m.data), "\x00")})
+}
+
 // lostWindows returns the last of each region, if the machine has stopped since. Otherwise the journal has every step.
 func lostWindows(steps []message) map[string]window {
 	all, boot := map[string]window{}, thisBoot()
@@ -84,10 +109,18 @@ func (w window) made(s status) bool {
 }
 
 // addLost adds the files whose steps did not reach the disk.
-func (w window) addLost(made map[string]message) error {
-	known := map[stamp]bool{}
-	for _, m := range made {
-		known[m.stamp().identity()] = true
+func (w window) addLost(steps []message, made map[string]message) error {
+	// known has the files that the arrival created, unlike those to which it only gave another name.
+	known, creating, planned := map[stamp]bool{}, map[string]bool{}, map[string]bool{}
+	for _, m := range steps {
+		if file := m.stamp().identity(); m.op == opMade {
+			known[file] = known[file] || creating[m.path]
+			creating[m.path] = file.ino == 0
+		} else if m.op == opPlanned && m.other == w.path {
+			for _, rel := range m.names {
+				planned[rel] = true
+			}
+		}
 	}
 	r := &region{root: root{path: w.path}, flags: flagPrivate} // so that a move's own names are listed
 	if w.prefix != "" {
@@ -105,7 +138,8 @@ func (w window) addLost(made map[string]message) error {
 	for _, e := range entries {
 		file, listed := stampOf(e.status), made[e.path]
 		aside := isAside(e.path) || isAside(filepath.Dir(e.path))
-		if listed.stamp().identity() != file.identity() && !aside && (w.made(e.status) || known[file.identity()]) {
+		meant := len(planned) == 0 || planned[e.rel] || isMoves(filepath.Base(e.rel)) // a source of 0.5 sends no plan
+		if listed.stamp().identity() != file.identity() && !aside && (meant && w.made(e.status) || known[file.identity()]) {
 			made[e.path] = file.message(opMade, e.path)
 		}
 	}

@@ -31,7 +31,7 @@ func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
 		}))
 	}
 	p := criu.NewPipeline(filepath.Join(scratch, "images"), w, carriers...)
-	if ledgers, err := os.Readlink(ledgersLink(s.Task.Dir)); err == nil { // or nothing can arrive
+	if ledgers, err := os.Readlink(files.LedgersLink(s.Task.Dir)); err == nil { // or nothing can arrive
 		p.GhostNotes = ghostNotes(ledgers)
 	}
 	return p
@@ -54,11 +54,8 @@ func (s *supervisor) recordFiles() (err error) {
 	return nil
 }
 
-// ledgersLink tells a machine's supervisors, which `perch run` starts too, where its agents keep the records of files.
-func ledgersLink(dir string) string { return filepath.Join(dir, "ledgers") }
-
 func ledgerOf(t mover.Task) (files.Ledger, error) {
-	dir, err := os.Readlink(ledgersLink(t.Dir))
+	dir, err := os.Readlink(files.LedgersLink(t.Dir))
 	if err != nil {
 		return "", fmt.Errorf("the agent is too old to carry the task's files: %w", err)
 	}
@@ -77,8 +74,8 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	if err := errors.Join(criu.SweepGhosts(ghostNotes(ledgers)), files.Sweep(ledgers), files.Forget(ledgers)); err != nil {
 		m.logger.Error("cannot clear up the files of earlier moves", "err", err)
 	}
-	fresh := fmt.Sprint(ledgersLink(dir), ".", os.Getpid())
-	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, ledgersLink(dir)))
+	fresh := fmt.Sprint(files.LedgersLink(dir), ".", os.Getpid())
+	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, files.LedgersLink(dir)))
 }
 
 // SayMoved tells that a task has left. The file that takes errors may be one that it left behind, and may want back.

@@ -34,7 +34,7 @@ var Drafts = Notes{Disk: "/run/perch-runc/drafts", Memory: "/run/perch-runc/draf
 // Label has a note's token, on what a runtime keeps under a name that another could take.
 const Label = "perch.example/copy"
 
-const suffix, currentMark, stayingMark, owedMark = ".json", ".current", ".staying", ".owed"
+const suffix, currentMark, stayingMark, stageMark, owedMark = ".json", ".current", ".staying", ".stage", ".owed"
 
 // An Engine is a container runtime that keeps records, and calls runc.
 type Engine string
@@ -222,10 +222,8 @@ func (d Notes) Save(n *Note) error {
 			return err
 		}
 	}
-	if err := os.Mkdir(d.Disk, 0o700); err == nil {
-		if err := vfs.Dir(filepath.Dir(d.Disk)).Sync(); err != nil {
-			return err
-		}
+	if err := d.makeDir(); err != nil {
+		return err
 	}
 	file, err := os.OpenFile(d.Path(n)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -241,6 +239,15 @@ func (d Notes) Save(n *Note) error {
 	return d.commit(n)
 }
 
+func (d Notes) makeDir() error {
+	if err := os.Mkdir(d.Disk, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return vfs.Dir(filepath.Dir(d.Disk)).Sync()
+}
+
 // Remove returns once the note has left the disk.
 func (d Notes) Remove(n *Note) error {
 	if err := errors.Join(os.RemoveAll(d.Path(n)), os.RemoveAll(d.Path(n)+".new")); err != nil {
@@ -253,7 +260,35 @@ func (d Notes) commit(n *Note) error {
 	if err := vfs.Dir(d.Disk).Sync(); err != nil {
 		return err
 	}
-	return os.RemoveAll(d.mark(n, stayingMark))
+	return d.unmark(n)
+}
+
+func (d Notes) unmark(n *Note) error {
+	return errors.Join(os.RemoveAll(d.mark(n, stageMark)), os.RemoveAll(d.mark(n, stayingMark)))
+}
+
+// End saves the stage that a move's ending has given a note. Nothing repeats an ending, so if the disk fails, the stage lasts
+// until the next Save or boot.
+func (d Notes) End(n *Note) error {
+	err := d.Save(n)
+	if err != nil && cmp.Or(d.unmark(n), os.Symlink(string(n.Stage), d.mark(n, stageMark))) == nil {
+		return nil
+	}
+	return err
+}
+
+// CheckRoom fails if the disk has none for a note.
+func (d Notes) CheckRoom() error {
+	if err := d.makeDir(); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(d.Disk, "room")
+	if err != nil {
+		return err
+	}
+	unlinked := os.Remove(file.Name())
+	_, err = file.Write(make([]byte, 4<<10))
+	return errors.Join(unlinked, err, file.Close())
 }
 
 // Stay makes a note Staying until the next Save or boot. It touches no disk, since packets wait for it.
@@ -285,6 +320,7 @@ func (d Notes) Get(token string) (*Note, error) {
 		return err == nil
 	}
 	staying := marked(stayingMark) // first, since that mark goes last
+	stage, _ := os.Readlink(d.mark(n, stageMark))
 	switch text, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
@@ -294,6 +330,8 @@ func (d Notes) Get(token string) (*Note, error) {
 		return nil, fmt.Errorf("%s is corrupt", path)
 	case staying:
 		n.Stage = Staying
+	case stage != "":
+		n.Stage = Stage(stage)
 	}
 	n.Current = marked(currentMark) // last, since that mark comes first
 	return n, nil

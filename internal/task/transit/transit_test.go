@@ -1,6 +1,7 @@
 package transit
 
 import (
+	"errors"
 	"os"
 	"testing"
 )
@@ -32,4 +33,19 @@ func TestEveryContainerHasASayOnColdMoves(t *testing.T) {
 			t.Errorf("%q: got %q, want %q", words, got, want)
 		}
 	}
+}
+
+func TestAnEndingOutlastsADiskThatFails(t *testing.T) {
+	notes, n := Notes{Disk: t.TempDir(), Memory: t.TempDir()}, &Note{Token: "t", Stage: Leaving, Current: true, Containers: make([]Container, 1)}
+	expect := func(want Stage, errs ...error) {
+		t.Helper()
+		if got, err := notes.Get("t"); errors.Join(append(errs, err)...) != nil || got.Stage != want {
+			t.Fatalf("got %+v with %v, want %s", got, append(errs, err), want)
+		}
+	}
+	expect(Leaving, notes.CheckRoom(), notes.Save(n), os.Mkdir(notes.Path(n)+".new", 0o700))
+	n.Stage = Restarting
+	expect(Restarting, notes.End(n))
+	n.Stage = Resident
+	expect(Resident, os.Remove(notes.Path(n)+".new"), notes.Save(n))
 }

@@ -150,6 +150,9 @@ func (c call) create(r, known *Record) (err error) {
 	} else if r.Arrived, err = admit(transit.Machine, r.Ref); err == nil {
 		err = admitToNetwork(transit.Machine, r.Ref, config)
 	}
+	if err == nil && !r.Arrived {
+		err = admitToFiles(transit.Machine, config)
+	}
 	if err != nil {
 		return err
 	}
