@@ -22,8 +22,8 @@
 //   - "sockets": Namespaces on the kernel's TCP and UDP, carried by a mover built on the packages "mover" and
 //     "tcprepair". Needs: Root.
 //
-//   - "criu": The same code as ordinary programs, under "perch run" and "perch host --mover criu". Needs: The same,
-//     and CRIU.
+//   - "criu": The same code as ordinary programs, under "perch run" and "perch host --mover criu". Each also checks
+//     files that it keeps on its machine's own file system. Needs: The same, and CRIU.
 //
 // It exits with one of these:
 //

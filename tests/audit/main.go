@@ -163,7 +163,8 @@ func act(ctx context.Context, role string, flags *flag.FlagSet, args []string) e
 		if perch != "" {
 			m.Agent = func() *exec.Cmd {
 				return exec.Command(perch, "host", "--cluster", *keys, "--name", cfg.Name, "--rack", cfg.Rack, "--listen", cfg.Listen.String(),
-					"--cache-entries", fmt.Sprint(cfg.CacheEntries), "--namespaces", "--namespace-dir", runDir, "--mover", "criu", "--task-log-dir", runDir+".logs")
+					"--cache-entries", fmt.Sprint(cfg.CacheEntries), "--namespaces", "--namespace-dir", runDir, "--mover", "criu", "--task-log-dir", runDir+".logs",
+					"--task-data-dir", runDir+".data")
 			}
 			m.Program = func(t client.Task) *exec.Cmd {
 				return exec.Command("env", "PERCH_RUN_USER=root", perch, "run", "--cluster", *keys, "--namespace-dir", runDir, "--address", t.ID.String(), "--",

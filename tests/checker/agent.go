@@ -100,7 +100,8 @@ type flow struct {
 	Left             int // messages to send before closing
 	Reset, Long      bool
 	Closed, PeerDone bool
-	Paused           int // ticks
+	Paused           int  // ticks
+	Failing          bool // it got a message while paused, so its error must come next
 	Idle             int
 }
 
@@ -241,6 +242,9 @@ func (t *task) act() {
 			delete(t.Flows, id)
 			continue
 		}
+		if f.Failing {
+			t.note("BAD", "message-while-paused %d", f.Nonce)
+		}
 		if f.Paused > 0 {
 			if f.Paused--; f.Paused == 0 {
 				t.note("UNPAUSE", "%d", f.Nonce)
@@ -374,12 +378,16 @@ func (t *task) Message(s *host.Stream, b []byte) {
 			f.Left, f.Reset = rand.IntN(4), rand.IntN(3) == 0
 		}
 	}
-	if nonce != f.Nonce || f.Paused > 0 || f.PeerDone {
-		t.note("BAD", "stray %d %d %d %v", nonce, f.Nonce, f.Paused, f.PeerDone)
+	if nonce != f.Nonce || f.PeerDone {
+		t.note("BAD", "stray %d %d %v", nonce, f.Nonce, f.PeerDone)
 	}
+	f.Failing = f.Paused > 0
 	t.Step++
 	f.Idle = 0
 	t.note("RECV", "%d %d %d %d %d %d %d %d", nonce, side(s), be.Uint32(b[32:]), b[36], be.Uint64(b[12:]), be.Uint32(b[28:]), be.Uint64(b[20:]), uint64(s.Peer()))
+	if f.Failing {
+		return
+	}
 	if rand.IntN(50) == 0 {
 		f.Paused = 1 + rand.IntN(2)
 		t.note("PAUSE", "%d", nonce)
@@ -411,6 +419,9 @@ func (t *task) Closed(s *host.Stream, err error) {
 	if f.Idle = 0; err != nil {
 		delete(t.Flows, s.ID())
 		return
+	}
+	if f.Failing {
+		t.note("BAD", "message-while-paused %d", f.Nonce)
 	}
 	if f.PeerDone = true; f.Closed {
 		t.forget(s)

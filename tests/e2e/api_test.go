@@ -52,8 +52,12 @@ func post(c *http.Client, url string, body io.Reader) string {
 	return fmt.Sprint(response.StatusCode, " ", strings.NewReplacer(`, "`, `,"`, `": `, `":`).Replace(string(text)))
 }
 
+func (s *site) health(n node, service string) string {
+	return post(s.httpAs("reader", false), "https://"+n.Locator+"/grpc.health.v1.Health/Check", strings.NewReader(`{"service": "`+service+`"}`))
+}
+
 func TestJSON(t *testing.T) {
-	s := up(t)
+	s := upWithOneLeader(t)
 	leader := s.leader()
 	call := func(role string, n node, method, body string) string {
 		return post(s.httpAs(role, false), url(n, method), strings.NewReader(body))
@@ -73,17 +77,33 @@ func TestJSON(t *testing.T) {
 	s.contains(call("reader", leader, "ListTasks", `{"rack": "rack0"}`), "200 ", `"warning":"there is no rack`)
 	s.contains(s.exits(0, "task", "list", "--host", "host0").stderr, `there is no host "host0"`)
 	s.contains(s.exits(0, "host", "list", "--rack", "rack0").stderr, `there is no rack "rack0"`)
-	health := func(n node, service string) string {
-		return post(s.httpAs("reader", false), "https://"+n.Locator+"/grpc.health.v1.Health/Check", strings.NewReader(`{"service": "`+service+`"}`))
-	}
-	s.contains(health(leader, "perch.v1.StoreService"), "STATUS_SERVING")
+	s.contains(s.health(leader, "perch.v1.StoreService"), "STATUS_SERVING")
 	s.contains(call("host", leader, "Cordon", `{"rack": "rack-0"}`), "403 ")
-	for _, n := range s.Nodes {
-		if n.Role == "replica" && n.Name != leader.Name {
-			s.contains(call("scheduler", n, "Move", move), "503 ", leader.Locator)
-			s.contains(health(n, ""), "STATUS_SERVING")
-			s.contains(health(n, "perch.v1.StoreService"), "STATUS_NOT_SERVING")
+}
+
+func TestFollowersNameTheLeader(t *testing.T) {
+	s := up(t)
+	move := `{"requestId": "m1", "address": "` + s.run("task", "create", "-q", "--host", "host-0") + `", "to": "host-2"}`
+	var leader node
+	type answer struct{ move, process, service string }
+	var answers []answer
+	s.eventually("the replicas have been asked within one term", func() bool {
+		term := s.term()
+		leader, answers = s.leader(), nil
+		post(s.httpAs("scheduler", false), url(leader, "Move"), strings.NewReader(move)) // so that followers know its outcome
+		for _, n := range s.Nodes {
+			if n.Role == "replica" && n.Name != leader.Name {
+				answers = append(answers, answer{
+					post(s.httpAs("scheduler", false), url(n, "Move"), strings.NewReader(move)), s.health(n, ""), s.health(n, "perch.v1.StoreService"),
+				})
+			}
 		}
+		return s.term() == term
+	})
+	for _, a := range answers {
+		s.contains(a.move, "503 ", leader.Locator)
+		s.contains(a.process, "STATUS_SERVING")
+		s.contains(a.service, "STATUS_NOT_SERVING")
 	}
 }
 
@@ -91,7 +111,7 @@ func TestCurl(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	s := up(t)
+	s := upWithOneLeader(t)
 	out, err := exec.Command("curl", "-sS", "--noproxy", "*", "--cacert", filepath.Join(s.Cluster, "ca.crt"), "--cert", filepath.Join(s.Cluster, "scheduler.pem"),
 		"-H", "Content-Type: application/json", "-d", `{"groups": [{"kind": "echo"}]}`, url(s.leader(), "CreateTasks")).CombinedOutput()
 	if err != nil {
@@ -120,7 +140,7 @@ func (s *site) grpc(n node, method string, request proto.Message) (messages [][]
 }
 
 func TestGRPC(t *testing.T) {
-	s := up(t)
+	s := upWithOneLeader(t)
 	leader := s.leader()
 	messages, status := s.grpc(leader, "CreateTasks", &perchv1.CreateTasksRequest{Groups: []*perchv1.TaskGroup{{Kind: "echo", Count: new(uint32(5)), Rack: "rack-0"}}})
 	var created perchv1.CreateTasksResponse
@@ -139,7 +159,7 @@ func TestGRPC(t *testing.T) {
 
 // The limits are those that docs/api.md states.
 func TestOversizedRequestsChangeNothing(t *testing.T) {
-	s := up(t)
+	s := upWithOneLeader(t)
 	leader, scheduler := s.leader(), s.httpAs("scheduler", true)
 	list := func(item string, n int) string { return "[" + strings.Repeat(item+",", n-1) + item + "]" }
 	for name, test := range map[string]struct{ method, body, code string }{
@@ -163,7 +183,7 @@ func TestOversizedRequestsChangeNothing(t *testing.T) {
 }
 
 func TestSlowClientsAreDroppedAndDelayNobody(t *testing.T) {
-	s := up(t)
+	s := upWithOneLeader(t)
 	leader := s.leader()
 	task := s.run("task", "create", "-q")
 	var slow sync.WaitGroup

@@ -189,9 +189,13 @@ type site struct {
 
 func up(t *testing.T) *site { return upIn(newShell(t)) }
 
-func upIn(sh *shell) *site {
+// upWithOneLeader is for tests that keep calling the leader's address. Of three replicas, any that a busy disk holds up
+// for 2 s hands over to another.
+func upWithOneLeader(t *testing.T) *site { return upIn(newShell(t), "--replicas", "1") }
+
+func upIn(sh *shell, flags ...string) *site {
 	s := &site{shell: sh}
-	s.up = s.start("up", "--json", "--hosts-per-rack", "2")
+	s.up = s.start(append([]string{"up", "--json", "--hosts-per-rack", "2"}, flags...)...)
 	if line := s.up.line(); json.Unmarshal([]byte(line), s) != nil || len(s.Nodes) == 0 {
 		s.Fatalf("perch up printed %s", line)
 	}
@@ -204,6 +208,18 @@ func (s *site) node(nameOrLocator string) node {
 
 func (s *site) leader() node {
 	return s.node(s.awaitHealth().Leader)
+}
+
+// term returns the highest term of any replica.
+func (s *site) term() (term uint64) {
+	var status struct{ Replicas []struct{ Term uint64 } }
+	if out := s.try("", "status", "--json"); json.Unmarshal([]byte(out.stdout), &status) != nil {
+		s.Fatalf("status printed %s%s", out.stdout, out.stderr)
+	}
+	for _, r := range status.Replicas {
+		term = max(term, r.Term)
+	}
+	return term
 }
 
 func (s *site) signal(n node, signal syscall.Signal) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -182,10 +183,11 @@ func TestADeadRackIsStatedOffAndRestartedInTwoCommands(t *testing.T) {
 	s := upBusy(t)
 	tasks := s.create(2, "host-0")
 	tasks = append(tasks, s.create(2, "host-1")...)
-	leader := s.leader()
 	s.contains(s.exits(exitRefused, "host", "off", "--rack", "rack-0", "--if-silent").stderr, "not known to be silent")
 	s.contains(s.run("host", "off", "--rack", "rack-0", "--request-id", "power-cut"), "4 tasks lost")
-	s.eventually("the leader has logged it", func() bool { return strings.Contains(s.log(leader), "request=power-cut") })
+	s.eventually("the leader has logged it", func() bool {
+		return slices.ContainsFunc(s.role("replica"), func(n node) bool { return strings.Contains(s.log(n), "request=power-cut") })
+	})
 	restart := []string{"task", "restart", "--host", "host-2"}
 	for _, id := range tasks {
 		restart = append(restart, id.String())

@@ -48,6 +48,9 @@ func Program(dir string, epoch uint32) error {
 	if err := p.listen(); err != nil {
 		return err
 	}
+	go func() {
+		out.Write(record.Event{Kind: record.Trouble, What: fmt.Sprintf("task %v does not have its own files: %v", id, keepDiary())})
+	}()
 	p.begin(epoch)
 	<-p.halted
 	return nil
