@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +27,7 @@ import (
 )
 
 var (
-	chosen = flag.String("scripts", "ci", "the scripts to play: ci, containers, open, fixed, all, or names with commas between them")
+	chosen = flag.String("scripts", "ci", "the scripts to play: ci, containers, guards, open, fixed, all, or names with commas between them")
 	perch  = flag.String("perch", "", "the absolute path of the binary to play them on (default: a build of this checkout)")
 )
 
@@ -77,7 +78,7 @@ func TestScripts(t *testing.T) {
 	case "all":
 	case "open", "fixed":
 		names = slices.DeleteFunc(names, func(name string) bool { return (bugOf[name] != "") != (*chosen == "open") })
-	case "ci", "containers":
+	case "ci", "containers", "guards":
 		listed, err := os.ReadFile(*chosen + ".txt")
 		if err != nil {
 			t.Fatal(err)
@@ -89,15 +90,28 @@ func TestScripts(t *testing.T) {
 
 	var wg sync.WaitGroup
 	free := coreSets(t)
+	sets := len(free)
 	for _, name := range names {
-		cores := <-free
+		needed, err := setsNeeded(paths[name])
+		if err != nil {
+			t.Errorf("the script %s: %v", name, err)
+			continue
+		}
+		taken := make([]string, min(needed, sets))
+		for i := range taken {
+			taken[i] = <-free
+		}
 		wg.Go(func() {
-			defer func() { free <- cores }()
-			t.Run(name, func(t *testing.T) {
-				if paths[name] == "" {
-					t.Fatal("there is no such script")
+			defer func() {
+				for _, cores := range taken {
+					free <- cores
 				}
-				code, output := play(t, checkout, paths[name], cores)
+			}()
+			t.Run(name, func(t *testing.T) {
+				if needed > sets {
+					t.Skipf("it needs %d cores", needed*coresEach)
+				}
+				code, output := play(t, checkout, paths[name], strings.Join(taken, ","))
 				last := output[strings.LastIndexByte(output, '\n')+1:]
 				switch bug := bugOf[name]; {
 				case bug == "" && code == holds:
@@ -115,6 +129,19 @@ func TestScripts(t *testing.T) {
 		})
 	}
 	wg.Wait()
+}
+
+var coresInHeader = regexp.MustCompile(`(?m)^#.* It needs (\d+) cores\.`)
+
+// setsNeeded returns how many sets of cores a script asks for.
+func setsNeeded(script string) (int, error) {
+	text, err := os.ReadFile(script)
+	match := coresInHeader.FindSubmatch(text)
+	if match == nil {
+		return 1, err
+	}
+	cores, err := strconv.Atoi(string(match[1]))
+	return (cores + coresEach - 1) / coresEach, err
 }
 
 // coreSets divides the cores that this process may use into lists for taskset.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -205,7 +206,7 @@ func TestEachCheckCanFail(t *testing.T) {
 	replayed := func(n int, f func(*record.Change)) edit {
 		return change(record.Replayed, n, func(e *record.Event) { f(&e.Change) })
 	}
-	tried := map[string]bool{}
+	tried, aboutMessages := map[string]bool{}, regexp.MustCompile("in order|end only|its own task|tenants|twice|prefix|old copy")
 	for _, c := range []struct {
 		name, promise string
 		edits         []edit
@@ -306,6 +307,12 @@ func TestEachCheckCanFail(t *testing.T) {
 			t.Errorf("%s: %q did not fail:%v", c.name, report.Results[i].Promise, report)
 		}
 		tried[report.Results[i].Promise] = true
+		if aboutMessages.MatchString(report.Results[i].Promise) {
+			starved := judge(append(c.edits, add(record.Event{Kind: record.Starved, Node: "scheduler", Start: ms(1), At: ms(29_000)}))...)
+			if starved.Verdict != Broken || starved.Results[i].Verdict() != Broken {
+				t.Errorf("%s: a starved machine hides it:%v", c.name, starved)
+			}
+		}
 	}
 	for _, p := range promises {
 		if !tried[p.name] {
