@@ -104,5 +104,7 @@ Waiting for the process to leave `/proc` then failed one run of two, since the i
 **A killer that starved its victim.** `killed-dump-kills-the-task` ran out of time in six runs of six once cores were free. It stops and continues CRIU until a thread is diverted, and only yielded in between.
 On an idle core that gives CRIU microseconds a turn: 0.5 took 25 s to reach the trigger, and later builds met the move's limit of 30 s first. It now sleeps 0.2 ms. The trigger and the verdict are the same.
 
-**Not explained: a leader that changed.** `TestJSON` failed once in CI, since the replica that it had found leading no longer led: the store was in its fifth term within 13 s. That run was the first with 99 more scripts
-beside the tests, many of which sync the disk that these stores use. That is a guess. Those scripts, which all gave their expected results, are out of CI again until the cause is found.
+**A leader that changed.** `TestJSON` failed once in CI, since the replica that it had found leading no longer led: the store was in its fifth term within 13 s. That run was the first with 99 more scripts
+beside the tests, many of which sync the disk that these stores use. With every second `fdatasync` held for 1.5 s by strace, `TestGRPC` failed likewise in one run of two; with 0.3 s, none of six such tests did.
+A leader whose writes take 2 s hands over, as it should, so the five tests that keep calling one address were wrong. They now run one replica. What followers answer has a test of its own, which judges
+answers from within one term. The scripts have a step of CI to themselves.

@@ -132,7 +132,7 @@ func createFile(path string, content []byte) error {
 		return err
 	}
 	// Not all storage has hard links, or a rename that refuses to replace. So an empty file claims the name first.
-	claim, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	claim, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and a backup never replaces a file", path)
 	} else if err != nil {
