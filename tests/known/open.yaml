@@ -26,7 +26,7 @@ bugs:
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
-      If a replica's machine is reverted to a snapshot with its memory, it can make a majority with one that lags, and later commits vanish. Reboot a reverted machine before it reaches the network.
+      If a replica's machine is reverted with its memory and its [uptime does not show that](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays), it can make a majority with one that lags, and later commits vanish. Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
   - name: processor-state-may-not-move
@@ -49,11 +49,11 @@ bugs:
     text: >-
       What a container writes to a tmpfs while it is being copied no longer counts against its memory limit after the move.
     scripts: [tmpfs-filled-in-mid-move-escapes-the-limit]
-  - name: move-changes-the-start-time-of-a-process
+  - name: move-changes-the-start-time-of-a-process # replaces that entry and move-still-disturbs-a-program's
     kind: wrong answer
     text: >-
-      A process's start time in `/proc/PID/stat` becomes that of the restore, so a lock that names its holder by id and start time looks stale.
-    scripts: [move-changes-the-start-time-of-a-process]
+      After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock that names its holder by id and start time looks stale. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
+    scripts: [move-changes-the-start-time-of-a-process, move-still-disturbs-a-program]
   - name: runc-exec-after-a-move-has-another-clock
     kind: wrong answer
     text: >-
@@ -64,11 +64,6 @@ bugs:
     text: >-
       After a live move, `SO_PEERCRED` on a socket pair, or on a Unix connection within one user, names root and another process.
     scripts: [criu-move-changes-a-socket-pairs-peer]
-  - name: move-still-disturbs-a-program
-    kind: wrong answer
-    text: >-
-      A live move resets CPU time, ends `epoll_wait` with `EINTR`, drops an unreported ICMP error, and hides the freeze's file events from watches.
-    scripts: [move-still-disturbs-a-program]
   - name: cut-off-router-names-a-deleted-task
     kind: wrong answer
     text: >-
@@ -99,6 +94,23 @@ bugs:
     text: >-
       An IPv4 socket chose loopback for its multicast by index (`ip_mreqn`). After a move `sendto` succeeds, but the group there hears nothing.
     scripts: [move-forgets-a-multicast-interfaces-index]
+  - name: move-ends-a-timed-wait
+    kind: wrong answer
+    text: >-
+      A live move ends `epoll_wait`, `sigtimedwait` and the like with `EINTR` if they have a timeout, as any stop does. Repeat the call.
+    scripts: [move-ends-a-timed-wait]
+  - name: move-hides-the-freezes-file-events
+    kind: wrong answer
+    text: >-
+      A watch on files misses what others do to them during a move's freeze.
+    tests:
+      - {package: tests/memory, name: TestAWatchHearsOfTheFreezesChanges}
+  - name: unix-peer-that-has-ended-becomes-another
+    kind: wrong answer
+    text: >-
+      If the process that made a Unix connection has ended, or has given up that user for good, `SO_PEERCRED` names another process after a live move. The user and group are right.
+    tests:
+      - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasEnded}
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -107,37 +119,30 @@ bugs:
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
+      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
   - name: going-back-in-mid-move-leaves-a-program-frozen
     kind: crash or hang
     text: >-
       If a source's agent goes back to 0.4 during a freeze, the move aborts and the task is listed as running, but its program stays stopped. Let moves end before you go back.
     scripts: [going-back-in-mid-move-leaves-a-program-frozen]
+  - name: killed-dump-can-still-disturb-a-task
+    kind: crash or hang
+    text: >-
+      If CRIU is killed in a dump, and the task is also sent `SIGCONT` or handles all three stop signals, a sleep can end early and a socket call can fail. A task whose seccomp filter kills for one of CRIU's calls can die.
+    tests:
+      - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
       On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](docs/security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
     scripts: [run-can-open-a-copy-of-the-keys-under-criu]
-  - name: restore-revives-an-ended-peering
+  - name: restore-admits-a-revoked-machine-until-a-receipt
     kind: hole
     text: >-
-      If a peering ended after the backup, and every host has rebooted, a restore lets those two tenants reach each other again. Check the peerings after a restore.
+      A store that is restored from before a revocation admits that machine until a node with the new key calls it. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
     tests:
-      - {package: internal/store/state, name: TestARestoreRevivesNoEndedPeering}
-  - name: shared-certificate-outlives-a-change-over-of-two-hosts
-    kind: hole
-    text: >-
-      If two hosts share one cluster directory and change over after a revocation, the shared `host.pem` works at their address until the next revocation. Change over before you revoke.
-    tests:
-      - {package: internal/store/state, name: TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate}
-  - name: sqlite-moves-only-cold
-    kind: other promise
-    text: >-
-      A task that has an SQLite database open is refused a live move, and holds up its drain. Drain with `--allow-cold`, or close the database. An encrypted database outside WAL mode is not recognised, and may refuse writes after a live move until it is opened again.
-    scripts: [sqlite-moves-only-cold]
-    tests:
-      - {package: tests/namespaces, name: TestAnOpenDatabaseLosesNoCommitToAMove}
+      - {package: internal/store/state, name: TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt}
   - name: replaced-image-file-stops-a-drain
     kind: other promise
     text: >-
@@ -178,11 +183,6 @@ bugs:
     text: >-
       A JVM cannot move live between hosts that share `/tmp`, since it locks a file there. Pass `-XX:-UsePerfData`.
     scripts: [jvm-cannot-move-where-tmp-is-shared]
-  - name: empty-temporary-file-is-taken-for-sqlite
-    kind: other promise
-    text: >-
-      A process that has SQLite's code, and an empty temporary file open, is refused a live move as if that were a new database. It can move once it has written or closed the file.
-    scripts: [empty-temporary-file-is-taken-for-sqlite]
   - name: containerd-client-that-names-a-container-blocks-its-cold-move
     kind: other promise
     text: >-
@@ -255,16 +255,30 @@ bugs:
     text: >-
       After a freeze or an outage of many seconds, a task's TCP can wait up to 5 s more, also beyond a gateway. No byte is lost.
     scripts: [tcp-sleeps-after-a-long-freeze, tcp-beyond-a-gateway-sleeps]
-  - name: ipv4-is-gone-after-an-address-is-removed
+  - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
-      If a container adds an IPv4 address to its interface and removes it, its servers on 0.0.0.0 are no longer reached.
-    scripts: [ipv4-is-gone-after-an-address-is-removed]
-  - name: checkpoint-delivers-a-message-again
+      If the replicas restart during a drain, at most 30 s of their time down come off its deadline, so it is late. Set the deadline again.
+    tests:
+      - {package: internal/store/driver, name: TestADeadlineCountsAllOfALongOutage}
+  - name: reachable-host-is-called-unreachable
     kind: other promise
     text: >-
-      A Go task moves with an unread message. Its target reads it and dies before the source hears that it runs. The copy that is restarted from the checkpoint gets the same message.
-    scripts: [checkpoint-delivers-a-message-again]
+      A host that no replica or router reaches, but a few other hosts do, is called unreachable for a while, and `perch host off --if-silent` then loses its tasks. Make sure that its machine is off first.
+    tests:
+      - {package: internal/store/driver, name: TestNoHostIsCalledUnreachableWhileAnotherMayReachIt}
+  - name: given-up-host-is-never-fenced
+    kind: other promise
+    text: >-
+      A host that was wrongly stated off runs its old copies on if it has missed over 16 datagram keys, or knows no live node and is not among the last 4,096 to lose tasks. Reboot such a machine before it returns.
+    tests:
+      - {package: internal/store/state, name: TestEveryHostThatLostTasksIsStillFenced}
+  - name: restored-dialer-leaves-a-lost-task
+    kind: other promise
+    text: >-
+      If a Go program first dialed after the backup that the store was restored from, its crash leaves a lost task. Delete that task.
+    tests:
+      - {package: internal/store/state, name: TestADialerThatARestoreFoundIsDeletedAtItsCrash}
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
