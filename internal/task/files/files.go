@@ -80,7 +80,9 @@ type Obstacle struct{ Reason, Remedy string }
 func (o *Obstacle) Error() string { return o.Reason + "; " + o.Remedy }
 
 // EvenCold reports whether it outlasts the task's processes.
-func (o *Obstacle) EvenCold() bool { return o.Remedy != remedyUnwatch && o.Remedy != remedyReload }
+func (o *Obstacle) EvenCold() bool {
+	return o.Remedy != remedyUnwatch && o.Remedy != remedyUnlock && o.Remedy != remedyReload
+}
 
 func obstacle(remedy, format string, args ...any) *Obstacle {
 	return &Obstacle{Reason: fmt.Sprintf(format, args...), Remedy: remedy}

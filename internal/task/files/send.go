@@ -110,6 +110,7 @@ type pass struct {
 	hurried  bool // it is the last of several, and the task is frozen
 	began    time.Time
 	pids     []int
+	holds    []hold
 	mounts   mountTable
 	own      []string        // a program's directories
 	unopened map[string]bool // those of linked that it has not used itself
@@ -139,7 +140,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		}
 	}
 	holds := holdsOfAll(p.pids)
-	p.pids = append(p.pids, strays...)
+	p.pids, p.holds = append(p.pids, strays...), holds
 	for _, h := range slices.Concat(holds, holdsOfAll(strays)) {
 		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
 		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
@@ -382,7 +383,7 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 				}
 			}
 		}
-		if err := p.checkLoaded(n); err != nil {
+		if err := cmp.Or(p.checkLoaded(n), p.checkBirth(n)); err != nil {
 			return nil, err
 		}
 		if e.pinned && c.flags.letWrite(n.mine) {

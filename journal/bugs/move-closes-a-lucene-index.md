@@ -1,0 +1,15 @@
+# A live move closed a Lucene index
+
+**Found by** an independent test of programs, with `move-closes-a-lucene-index`.
+
+**How it showed.** After the move, the next write failed with `AlreadyClosedException: Underlying file changed by an external force`.
+
+**Cause.** A copy has a new time of birth, and Lucene compares that of its lock before each write.
+
+**Fix.** A live move is refused while a JVM that reads such times has a local `write.lock` or `node.lock` open for writing. It can move cold.
+
+**Test.** `TestAnOpenLuceneIndexMovesOnlyColdIfItsJVMKnowsBirths`, and the script with Lucene 8 in `LUCENE`.
+
+**Cost.** Those tasks no longer move live.
+
+**Still open.** Any other program that compares times of birth sees the change, as the script does without `LUCENE`. Linux has no call that sets one.
