@@ -12,4 +12,5 @@
 **Rejected on paper.** Refusing the awaited host once it shows the collision is too late, since its tasks send before it rejoins.
 
 **Cost.** After the whole fleet has rebooted and the store is restored or vouched for, the peerings must be made again. That begins with cluster version 0.6.
-A host that had not confirmed an unpeering still vouches for the old set, if it is the only one to rejoin.
+A host that had not confirmed an unpeering still vouches for the old set, if it is the only one to rejoin. That is open as stale-host-revives-an-ended-peering, and
+`TestAHostThatMissedAnUnpeeringRevivesNoPeering` is expected to fail. Demanding every host's word would end all peerings whenever one had rebooted.

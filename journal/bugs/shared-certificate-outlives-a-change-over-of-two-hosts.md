@@ -8,6 +8,7 @@
 
 **Fix.** Each agent locks a byte of its directory, numbered by its locator. The join reads the locks, and the store ends the certificate if they cover its hosts at that address.
 A file was rejected on paper: it would outlive its agent, and the directory may be read-only. An agent that is stopped during the join still keeps the certificate alive, until the next revocation.
+That is open as stopped-agent-keeps-the-shared-certificate, and `TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped` is expected to fail.
 
 **Tests.** `TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate` and `shared-certificate-outlives-a-change-over-of-two-hosts`.
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/tests/known"
 )
@@ -44,4 +45,44 @@ func TestEveryHostThatLostTasksIsStillFenced(t *testing.T) {
 		symptom = errors.New("the roll call has forgotten the first")
 	}
 	known.Fails(t, "given-up-host-is-never-fenced", symptom)
+}
+
+func TestAHostThatMissedAnUnpeeringRevivesNoPeering(t *testing.T) {
+	lost := newWorld(t, 1)
+	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+	w, stale := lost.branch(0), lost.account(0)
+	stale.Peerings, w.amending = lost.Peerings(), true
+	lost.must(&SetPeering{A: "a", B: "b"}, Committed)
+	w.rejoin(locator(0), stale)
+	var symptom error
+	if w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) > 0 {
+		symptom = errors.New("the tenants are peered again")
+	}
+	known.Fails(t, "stale-host-revives-an-ended-peering", symptom)
+}
+
+func TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped(t *testing.T) {
+	e := changedOverBesideAGateway(t)
+	var symptom error
+	if e.m.Admits(Credential{}, machineAt(2, 1).AddrPort().Addr()) == nil {
+		symptom = errors.New("host.pem still works there")
+	}
+	known.Fails(t, "stopped-agent-keeps-the-shared-certificate", symptom)
+}
+
+func TestTheEndOfAnUnknownTasksCheckpointIsAnEvent(t *testing.T) {
+	backup := newWorld(t, 2)
+	id := backup.createOn(0, 1)
+	w, keeper := backup.branch(0), backup.account(0)
+	keeper.Copies = []census.Copy{{ID: id, Epoch: 1, Kind: kind, Stage: census.Lost, Move: 9, Checkpoint: true}}
+	w.rejoin(locator(0), keeper)
+	w.must(&Reopen{LeaveSilent: true}, Committed)
+	before := w.Revision()
+	w.amending = true
+	w.must(&Failed{Host: w.host(0).ID, Incarnation: w.host(0).Incarnation, Task: id, Epoch: 1}, Committed)
+	var symptom error
+	if w.Revision() == before {
+		symptom = errors.New("there is none")
+	}
+	known.Fails(t, "unknown-tasks-checkpoint-ends-unseen", symptom)
 }

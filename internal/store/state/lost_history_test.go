@@ -349,13 +349,18 @@ func TestAnIDThatWasDatedJustAfterARestoreIsNeverCarriedOut(t *testing.T) {
 	}
 }
 
-func TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate(t *testing.T) {
+func changedOverBesideAGateway(t *testing.T) enrolment {
 	e := enrolment{t, Founded()}
 	e.expect(Committed, &RegisterHost{Name: "stolen", Locator: machineAt(1, 1)})
 	e.expect(Committed, &RegisterHost{Name: "a", Locator: machineAt(2, 1)})
 	e.expect(Committed, &RegisterHost{Name: "a-gateway", Locator: machineAt(2, 2)})
 	e.expect(Committed, &Revoke{Name: "stolen", Seed: 1})
 	e.expect(Committed, &Admit{Name: "a", Key: "k", From: machineAt(2, 1)})
+	return e
+}
+
+func TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate(t *testing.T) {
+	e := changedOverBesideAGateway(t)
 	for _, changed := range [][]addr.Locator{{machineAt(2, 1), machineAt(2, 3)}, {machineAt(2, 1), machineAt(2, 2)}} {
 		if err := e.m.Admits(Credential{}, machineAt(2, 1).AddrPort().Addr()); err != nil {
 			t.Fatalf("a host that may have a directory of its own is shut out: %v", err)
