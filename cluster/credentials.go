@@ -106,9 +106,11 @@ func (c *Cluster) Reload() error {
 	return nil
 }
 
+// ErrStageSkipped is wrapped by the error of a Reload that waiting will not mend.
+var ErrStageSkipped = errors.New("a stage of the rotation was skipped, so load each in turn, or restart the node")
+
 // checkSuccessor refuses credentials that would cut this node off from one that still has the present ones.
 func (c *credentials) checkSuccessor(next *credentials) error {
-	const skipped = "; a stage of the rotation was skipped, so load each in turn, or restart the node"
 	switch {
 	case next.id() != c.id():
 		return fmt.Errorf("the files are those of cluster %s, not %s", next.id(), c.id())
@@ -118,9 +120,9 @@ func (c *credentials) checkSuccessor(next *credentials) error {
 	case len(next.keys) == 0:
 		return errors.New(keysFile + " is missing")
 	case !slices.Contains(next.keys, c.keys[0]):
-		return fmt.Errorf("datagram key %d is still in use here%s", c.keys[0].ID, skipped)
+		return fmt.Errorf("datagram key %d is still in use here; %w", c.keys[0].ID, ErrStageSkipped)
 	case !slices.Contains(c.keys, next.keys[0]):
-		return fmt.Errorf("datagram key %d is not yet accepted here%s", next.keys[0].ID, skipped)
+		return fmt.Errorf("datagram key %d is not yet accepted here; %w", next.keys[0].ID, ErrStageSkipped)
 	}
 	for _, role := range Roles() {
 		old, had := c.certs[role]
@@ -131,7 +133,7 @@ func (c *credentials) checkSuccessor(next *credentials) error {
 			return errors.New(roleFile(role) + " is missing")
 		case has && memberOf(cert.Leaf) != (Member{}) && c.issuer(cert) != nil: // the machine's host has renewed it between two stages
 		case has && (c.issuer(cert) == nil || next.issuer(old) == nil):
-			return fmt.Errorf("the old and the new %s share no authority%s", roleFile(role), skipped)
+			return fmt.Errorf("the old and the new %s share no authority; %w", roleFile(role), ErrStageSkipped)
 		}
 	}
 	return nil

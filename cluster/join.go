@@ -106,7 +106,7 @@ type Admission struct {
 type Applicant struct {
 	Shared   bool           // it has the shared host.pem
 	HostName string         // from [KeepHostName], or empty
-	Agents   []addr.Locator // those that run on it, if it is Shared; see [Cluster.Use]
+	Agents   []addr.Locator // those that run on it; see [Cluster.Use]
 }
 
 // ReadApplicant describes a directory that is about to join.
@@ -116,10 +116,8 @@ func ReadApplicant(dir string) (Applicant, error) {
 		return Applicant{}, err
 	}
 	a := Applicant{Shared: err == nil}
-	if a.Shared {
-		if a.Agents, err = usersOf(dir); err != nil {
-			return a, err
-		}
+	if a.Agents, err = usersOf(dir); err != nil {
+		return a, err
 	}
 	a.HostName, err = keptHostName(dir)
 	return a, err

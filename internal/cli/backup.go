@@ -71,7 +71,7 @@ func (a *app) backupFollowCommand() *cobra.Command {
 		defer end(nil)
 		source := func(ctx context.Context, from client.BackupPosition, take func(client.BackupPart) error) error {
 			err := s.FollowBackup(ctx, from, take)
-			if stuck := reloadIfChanged(s.cluster, s.role); stuck != nil { // or it would wait for ever, as if the store were down
+			if stuck := reloadIfChanged(s.cluster, s.role); errors.Is(stuck, cluster.ErrStageSkipped) { // or it would wait for ever, as if the store were down
 				end(stuck)
 			}
 			return err

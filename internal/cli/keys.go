@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -143,9 +144,13 @@ func (a *app) confirmKeys(cmd *cobra.Command, judge func(nodes, behind []keyRow)
 	locatorFlag(cmd, &listen, "listen", "the `IP:PORT` that nodes reply to (default: a free port on the route to the leader)")
 	wait := cmd.Flags().Duration("wait", 5*time.Second, "how long to keep asking the nodes that are silent or differ")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		nodes, err := allNodes(ctx, s)
+		nodes, joinedOff, err := allNodes(ctx, s)
 		if err != nil {
 			return err
+		}
+		if len(joinedOff) > 0 && s.cluster.AuthorityStage() != cluster.Retire {
+			fmt.Fprintf(a.stderr, "perch: warning: hosts that are off cannot renew their certificates, so start these before `perch keys retire`, or give them new tokens afterwards: %s\n",
+				strings.Join(joinedOff, ", "))
 		}
 		if listen == 0 {
 			if listen, err = freeLocator(nodes[0].Locator); err != nil {
@@ -189,15 +194,15 @@ func fetchKeys(ctx context.Context, s session, nodes []keyRow) error {
 	return fetcher.Fetch(ctx, wire.SettledAt(uint32(rotation.Generation)))
 }
 
-// allNodes lists the replicas, the routers, and the hosts that are not off.
-func allNodes(ctx context.Context, s session) (nodes []keyRow, err error) {
+// allNodes lists the replicas, the routers, and the hosts that are not off. It names those that are, and have certificates of their own.
+func allNodes(ctx context.Context, s session) (nodes []keyRow, joinedOff []string, err error) {
 	leader, err := s.Leader(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	status, err := s.Status(ctx, leader)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, at := range status.Replicas {
 		nodes = append(nodes, keyRow{Locator: at, Role: cluster.Replica})
@@ -207,13 +212,15 @@ func allNodes(ctx context.Context, s session) (nodes []keyRow, err error) {
 	}
 	for h, err := range s.ListHosts(ctx, client.HostFilter{}) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if h.State != client.HostOff {
 			nodes = append(nodes, keyRow{Locator: h.Locator, Role: cluster.Host, Name: h.Name})
+		} else if h.Member != "" {
+			joinedOff = append(joinedOff, h.Name)
 		}
 	}
-	return nodes, nil
+	return nodes, joinedOff, nil
 }
 
 // reloadOnHangup reads the cluster's keys again at each SIGHUP, until stop is called.

@@ -91,7 +91,7 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	case member.Name != op.Name:
 		return nil, invalid(fmt.Errorf("the token is for %q", member.Name))
 	default:
-		if op.Invited = member.Stamp; call.Msg.ReplacesShared && s.clusterVersion() >= version.V6 {
+		if op.Invited = member.Stamp; (call.Msg.ReplacesShared || len(agents) > 0) && s.clusterVersion() >= version.V6 {
 			op.From, _ = addr.ParseLocator(call.Peer().Addr) // likewise
 			op.Machine = machineHash(call.Msg.Machine)
 		}
@@ -125,8 +125,9 @@ func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.R
 	if refusal == nil {
 		op.Seed = issuer.Sum()
 	}
-	if !op.Repeatable { // a repeat would be taken for another request with the same id
-		call.Msg.RequestId = ""
+	// An earlier version takes a repeat for another request with the same id. So it gets an id that no other request can have.
+	if id, _, _ := rpc.CutDate(call.Msg.RequestId); !op.Repeatable && id != "" {
+		call.Msg.RequestId = fmt.Sprintf("%x", state.KeyOf(fmt.Sprintf("%q %q %v", id, op.Name, op.Force))) + call.Msg.RequestId[len(id):]
 	}
 	cmd, err := command(ctx, call.Msg, op)
 	if err != nil {
@@ -135,6 +136,14 @@ func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.R
 		cmd = cmd.Declined(*refusal)
 	}
 	o, err := s.submit(ctx, cmd, nil)
+	if err == nil && !op.Repeatable && o.Reason == state.Conflict {
+		err = s.inspect(ctx, func(time.Time) error {
+			if first, remembered := s.core.Machine.Outcome(cmd.Key()); remembered {
+				o = first
+			}
+			return nil
+		})
+	}
 	return respond(&perchv1.RevokeHostResponse{Result: result(o), Lost: o.Count, Moving: o.Moving}, err)
 }
 

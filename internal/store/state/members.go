@@ -30,7 +30,7 @@ type member struct {
 	revoked uint64
 	// joined is the stamp of the last machine to join, once another invitation has replaced that one's.
 	joined uint64
-	// beside is where it used its token, if that replaced the shared certificate of a host there. The host need not register again.
+	// beside is where it used its token, if that replaced the certificate of a host there. The host need not register again.
 	beside ipv4
 	// revokedHere says that this timeline revoked it, and so knows of every invitation since.
 	revokedHere bool
@@ -266,7 +266,7 @@ func (op *Invite) apply(m *Machine, _ request) Outcome {
 type Admit struct {
 	Name, Key string
 	// Invited is the stamp of the caller's token. If it is zero the caller has the shared certificate, and From must be the
-	// address of the host of that name. With a token, From is zero unless the new certificate replaces the shared one.
+	// address of the host of that name. With a token, From is zero unless the new certificate may replace a running host's.
 	Invited uint64
 	From    addr.Locator
 	Machine string // as in RegisterHost
@@ -309,7 +309,8 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 		return Outcome{Status: Committed}
 	}
 	itsOwn := func(h *Host) bool {
-		return h.sharesAt(op.From) && !h.Unreachable && (h.machine == op.Machine || h.machine == "" || op.Machine == "")
+		here := h.sharesAt(op.From) || m.amended && !h.Off && ipOf(h.Locator) == ipOf(op.From)
+		return here && !h.Unreachable && (h.machine == op.Machine || h.machine == "" || op.Machine == "")
 	}
 	if v.key, v.beside = op.Key, 0; m.edition >= edition4 && slices.ContainsFunc(m.hosts, itsOwn) {
 		v.beside = ipOf(op.From)
@@ -336,9 +337,13 @@ func (op *Admit) changeOver(m *Machine, v member) Outcome {
 		return Refusal(WrongState, "no host %q runs at %v with the shared host.pem, so it needs a token from `perch host token`", op.Name, from)
 	}
 	m.setMember(member{name: op.Name, key: op.Key})
+	first := op.Name
+	if m.amended {
+		first = cmp.Or(m.firstChangedAt(op.From), first)
+	}
 	for _, h := range m.hosts {
-		if !h.Off && h.Member == "" && ipOf(h.Locator) == ipOf(op.From) {
-			m.edit(h, func() { h.Member = op.Name })
+		if h.sharesAt(op.From) && (!m.amended || h.Name == op.Name) {
+			m.edit(h, func() { h.Member = first })
 		}
 	}
 	if m.edition >= edition4 {
@@ -347,7 +352,17 @@ func (op *Admit) changeOver(m *Machine, v member) Outcome {
 	return Outcome{Status: Committed}
 }
 
-// EndShared follows a change-over, and ends the shared certificate at its address. That stays if another host there may
+// firstChangedAt returns the name under which a machine's hosts are listed once they have changed over, if any has.
+func (m *Machine) firstChangedAt(at addr.Locator) string {
+	for _, h := range m.hosts {
+		if !h.Off && ipOf(h.Locator) == ipOf(at) && m.membership.members[h.Member].changedOver() {
+			return h.Member
+		}
+	}
+	return ""
+}
+
+// EndShared extends a change-over to its directory's other hosts, and ends the shared certificate at its address. That stays if another host there may
 // have a cluster directory of its own.
 type EndShared struct {
 	At      addr.Locator
@@ -363,6 +378,12 @@ func (op *EndShared) code(c *codec) {
 }
 
 func (op *EndShared) apply(m *Machine, _ request) Outcome {
+	first := m.firstChangedAt(op.At)
+	for _, at := range op.Changed {
+		if h := m.byLocator[at]; h != nil && h.sharesAt(op.At) {
+			m.edit(h, func() { h.Member = first })
+		}
+	}
 	mayShare := func(h *Host) bool {
 		return !h.Retired && ipOf(h.Locator) == ipOf(op.At) && (!h.Off || h.Member == "") && !m.Reserved(h.Name) && !slices.Contains(op.Changed, h.Locator)
 	}

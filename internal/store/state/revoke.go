@@ -117,12 +117,12 @@ func (op *Revoke) check() error { return checkText("a host name", op.Name, MaxNa
 
 // machine returns the name whose certificates end, and the hosts that go with them.
 func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
-	named := cmp.Or(m.byName[op.Name], &Host{Off: true})
-	name = cmp.Or(named.Member, op.Name)
+	named := op.anchor(m)
+	name = cmp.Or(named.Member, named.Name, op.Name)
 	for _, h := range m.hosts {
 		// The address of a host that is off may have gone to another machine.
 		same := !named.Off || m.edition >= edition4 && named.machine != "" && h.machine == named.machine && !m.shutOut(name)
-		beside := same && h.sharesAt(named.Locator)
+		beside := same && (h.sharesAt(named.Locator) || m.amended && !named.Off && h.onMachineOf(named))
 		if h == named || h.Member == name || beside {
 			hosts = append(hosts, h)
 		}
@@ -176,6 +176,9 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	if seed := m.Keys().Seed; seed != 0 && seed != op.Seed {
 		return Refusal(WrongState, "the leader's replica.pem has another seed than at the last revocation; give every replica the file that they had")
 	}
+	if refusal, is := op.ambiguous(m); is && m.amended {
+		return refusal
+	}
 	repeat := m.shutOut(name) && !m.Closed()
 	if refusal, doubted := op.doubt(m, hosts); doubted && !repeat && m.edition >= edition4 {
 		return refusal
@@ -190,6 +193,9 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 		}
 	}
 	names := slices.Concat(m.joinedBeside(hosts), m.changedOverApart(hosts, name), []string{name})
+	if m.amended {
+		names = op.withMembersOf(m, names, hosts)
+	}
 	o := m.switchOffAll(hosts)
 	if m.edition < edition4 {
 		o.Moving = 0
@@ -232,8 +238,9 @@ func (m *Machine) allowForLostHistory(before KeyState, names []string) {
 // joinedBeside returns the names under which the machine of some hosts has taken a token, and no host has registered since.
 func (m *Machine) joinedBeside(hosts []*Host) (names []string) {
 	for name, v := range m.membership.members {
-		if slices.ContainsFunc(hosts, func(h *Host) bool { return h.Member == "" && ipOf(h.Locator) == v.beside }) &&
-			!slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.Member == name && !h.Retired }) {
+		if slices.ContainsFunc(hosts, func(h *Host) bool {
+			return (h.Member == "" || m.amended && !m.shutOut(h.Member)) && ipOf(h.Locator) == v.beside
+		}) && !m.hasHost(name) {
 			names = append(names, name)
 		}
 	}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// An amended revocation finds its machine by every link that the store has between hosts and certificates.
+
+func (*Revoke) amends(m *Machine) bool { return m.edition >= edition4 }
+func (*Admit) amends(m *Machine) bool  { return m.edition >= edition4 }
+
+// anchor returns the host by which the name leads to a machine's address, or one that is off and nowhere.
+func (op *Revoke) anchor(m *Machine) *Host {
+	named, nowhere := m.byName[op.Name], &Host{Off: true}
+	v, joined := m.membership.members[op.Name]
+	if !m.amended || !joined || named != nil && (!named.Retired || cmp.Or(named.Member, op.Name) == op.Name) {
+		return cmp.Or(named, nowhere)
+	}
+	beside := nowhere
+	for _, h := range m.hosts {
+		switch {
+		case h.Off:
+		case h.Member == op.Name:
+			return h
+		// A host that has registered since with another certificate may be a successor's.
+		case ipOf(h.Locator) == v.beside && m.TimeOf(addr.Revision(h.Incarnation)).Before(time.UnixMicro(int64(v.latest()))):
+			beside = h
+		}
+	}
+	if m.shutOut(op.Name) || m.hasHost(op.Name) {
+		return nowhere
+	}
+	return beside
+}
+
+func (m *Machine) hasHost(member string) bool {
+	return slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.Member == member && !h.Retired })
+}
+
+// onMachineOf reports whether a host runs beside another, whatever its certificate. One that answers where the other has
+// fallen silent may be a successor's.
+func (h *Host) onMachineOf(other *Host) bool {
+	if h.Off || ipOf(h.Locator) != ipOf(other.Locator) {
+		return false
+	}
+	if h.machine != "" && other.machine != "" {
+		return h.machine == other.machine
+	}
+	return h.Unreachable == other.Unreachable
+}
+
+// ambiguous refuses a name that is one machine's host's, and has been given to another by a token.
+func (op *Revoke) ambiguous(m *Machine) (refusal Outcome, is bool) {
+	h, v := m.byName[op.Name], m.membership.members[op.Name]
+	if h == nil || h.Retired || cmp.Or(h.Member, op.Name) == op.Name || v.latest() <= max(changeOverStamp, v.revoked) || v.beside == ipOf(h.Locator) {
+		return refusal, false
+	}
+	return Refusal(WrongState, "one machine has joined as %q, and the host of that name is on the machine %q; revoke the latter by that name, "+
+		"or retire the host and repeat this for the former", op.Name, h.Member), true
+}
+
+// withMembersOf adds the certificates of a machine's hosts, and the name that was asked for, to those that end.
+func (op *Revoke) withMembersOf(m *Machine, names []string, hosts []*Host) []string {
+	if _, joined := m.membership.members[op.Name]; joined {
+		names = append(names, op.Name)
+	}
+	for _, h := range hosts {
+		names = append(names, h.Member)
+	}
+	slices.Sort(names)
+	return without(slices.Compact(names), "")
+}
