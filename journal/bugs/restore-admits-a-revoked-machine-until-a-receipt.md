@@ -10,3 +10,4 @@
 and the revoked machine's datagrams would pass all the same. A router's continuous backup has the revocation, so restoring that avoids it.
 
 **Test.** `TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt` is expected to fail.
+So is `TestARevocationBeforeAnyReceiptHidesNoEarlierOne`: a new revocation in that time takes the key past the receipts, which are then ignored for good.

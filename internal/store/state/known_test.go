@@ -86,3 +86,19 @@ func TestTheEndOfAnUnknownTasksCheckpointIsAnEvent(t *testing.T) {
 	}
 	known.Fails(t, "unknown-tasks-checkpoint-ends-unseen", symptom)
 }
+
+func TestARevocationBeforeAnyReceiptHidesNoEarlierOne(t *testing.T) {
+	lost := newWorld(t, 2)
+	w := lost.branch(0)
+	lost.must(&Revoke{Name: name(0), Seed: 1}, Committed)
+	w.must(&Revoke{Name: name(1), Seed: 1, Force: true}, Committed)
+	for _, history := range []*world{lost, w} {
+		history.must(&AdvanceKeys{To: 1}, Committed)
+	}
+	w.do(&RecallKeys{Step: 1, Seed: 1, Recent: lost.Keys().Recent})
+	var symptom error
+	if !w.shutOut(name(0)) {
+		symptom = errors.New("the receipt is ignored")
+	}
+	known.Fails(t, "restore-admits-a-revoked-machine-until-a-receipt", symptom)
+}
