@@ -17,7 +17,7 @@ One that crashed in mid-move was refused the one restart that its policy makes.
 | Fail that client's `runc delete` | The shim unmounts the root all the same, while it is being copied. |
 | Have a policy's restart wait for the move's end | Podman would hold the container's lock, and every `podman ps` would wait too. |
 
-**Left.** Another client of containerd that deletes a container when it exits cannot be recognised. A Podman container whose restart was refused gets a new address, as after `podman start`.
+**Left.** Other clients of containerd have [their own entry](client-deletes-a-container-in-a-cold-move.md). A Podman container whose restart was refused gets a new address, as after `podman start`.
 
 **Tests.** `TestAJobThatFinishesInAColdMoveIsNotStartedAgain`, and the scripts `containerd-cold-move-repeats-a-finished-job`, `podman-cold-move-repeats-a-finished-job`, `runc-cold-move-repeats-a-finished-job`,
 `podman-cold-move-to-a-smaller-host-loses-the-task`, `runc-cold-move-onto-a-namesake-loses-the-task`, `containerd-cold-abort-loses-an-rm-container` and `podman-crash-in-mid-move-is-never-restarted`.

@@ -113,6 +113,15 @@ func (d Dir) Sync() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// SyncFileSystem writes out everything on the directory's file system.
+func (d Dir) SyncFileSystem() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd()))), f.Close())
+}
+
 // Lock implements FS.
 func (d Dir) Lock() (io.Closer, error) {
 	if err := d.make(); err != nil {

@@ -121,9 +121,13 @@ func (m *member) dumpOptions(ctx context.Context, t mover.Task, images Images) (
 	if err := writeShim(images.WorkDir()); err != nil {
 		return nil, err
 	}
+	runtime, err := m.runtime.ForDump(m.ID, filepath.Join(images.WorkDir(), "runc"))
+	if err != nil {
+		return nil, err
+	}
 	call, err := intercept(ctx, func(line *os.File) error {
 		log := filepath.Join(images.WorkDir(), "runc.log")
-		cmd := m.runtime.Command(log, slices.Concat([]string{"checkpoint", "--leave-running"}, imageFlags(images.Dir(), images.WorkDir()), []string{"--", m.ID})...)
+		cmd := runtime.Command(log, slices.Concat([]string{"checkpoint", "--leave-running"}, imageFlags(images.Dir(), images.WorkDir()), []string{"--", m.ID})...)
 		cmd.Env, cmd.ExtraFiles = withShim(images.WorkDir()), runc.WithLine(line)
 		return runc.Explain(t.Enter(cmd.Run), log)
 	})

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/engine/containerd"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/internal/task/wrapper"
 )
@@ -157,6 +158,9 @@ func (m *Mover) startAgain(ctx context.Context, engine Engine, n *transit.Note) 
 }
 
 func (m *Mover) start(ctx context.Context, engine Engine, n *transit.Note) error {
+	if n.Engine() == transit.Containerd {
+		containerd.AwaitClients(ctx, n)
+	}
 	if err := m.saveWithNamespace(n); err != nil {
 		return err
 	}

@@ -68,6 +68,12 @@ func (all Cgroups) Mounted() Cgroups {
 	return slices.DeleteFunc(slices.Clone(all), func(c Cgroup) bool { return c.Mount == "" })
 }
 
+// Without leaves out the hierarchies of version 1 that have any of some controllers.
+func (all Cgroups) Without(controllers ...string) Cgroups {
+	named := func(controller string) bool { return slices.Contains(controllers, controller) }
+	return slices.DeleteFunc(slices.Clone(all), func(c Cgroup) bool { return slices.ContainsFunc(c.Controllers, named) })
+}
+
 // At returns the cgroups with a path, in the same hierarchies.
 func (all Cgroups) At(path string) Cgroups {
 	all = slices.Clone(all)

@@ -27,11 +27,12 @@ const recordsDir = "/run/perch-runc/containers"
 
 // Beside these, a record's directory has the container's configuration, and so is a bundle.
 const (
-	recordName  = "record.json"
-	waitingName = "waiting"  // exists until a container that has arrived may run
-	standInName = "stand-in" // which that process locks
-	ordersName  = "orders"   // its socket
-	rootName    = "pid"      // of the first process, where the runtime's pid file does not tell
+	recordName   = "record.json"
+	waitingName  = "waiting"  // exists until a container that has arrived may run
+	deletingName = "deleting" // exists once its runtime has asked for that
+	standInName  = "stand-in" // which that process locks
+	ordersName   = "orders"   // its socket
+	rootName     = "pid"      // of the first process, where the runtime's pid file does not tell
 )
 
 // A Record is what the wrapper knows of a container, from its creation to its deletion.
@@ -194,6 +195,9 @@ func (r *Record) Orphaned() bool {
 	return r.Arrived && root != 0 && r.StandIn() == 0 && unix.Kill(root, 0) == nil
 }
 
+// Deleting reports whether the container's runtime has begun to delete it.
+func (r *Record) Deleting() bool { return r.has(deletingName) }
+
 // Waiting reports whether the container's move has yet to end here.
 func (r *Record) Waiting() bool { return r.has(waitingName) }
 
@@ -225,10 +229,13 @@ func (r *Record) Withdraw() error {
 	return follow(pid, parent)
 }
 
+// processLimiter is the controller that would count a stand-in's threads as its container's.
+const processLimiter = "pids"
+
 // Mingle moves a stand-in to its container's cgroups, for a runtime that finds them by its process id.
 func (r *Record) Mingle() error {
 	if pid := r.StandIn(); pid != 0 {
-		return follow(pid, r.Root())
+		return follow(pid, r.Root(), processLimiter)
 	}
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"syscall"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/runc"
@@ -110,7 +109,7 @@ func (r *Record) showCgroups(config *specs.Spec, pid int) error {
 		return err
 	}
 	// A new cpuset of version 1 takes no process.
-	groups := slices.DeleteFunc(own.At(path).Mounted(), func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "cpuset") })
+	groups := own.At(path).Mounted().Without("cpuset")
 	for _, c := range groups {
 		if err := os.MkdirAll(c.Dir(), 0o755); err != nil {
 			return err
@@ -120,16 +119,12 @@ func (r *Record) showCgroups(config *specs.Spec, pid int) error {
 }
 
 func parentOf(pid int) (int, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
+	stat, err := statOf(pid)
 	return stat.PPID, err
 }
 
-// follow moves a process to another's cgroups.
-func follow(pid, leader int) error {
+// follow moves a process to another's cgroups, but for those of some controllers of version 1.
+func follow(pid, leader int, except ...string) error {
 	from, err := runc.CgroupsOf(pid)
 	if err != nil {
 		return err
@@ -138,7 +133,7 @@ func follow(pid, leader int) error {
 	if err != nil || slices.EqualFunc(from, to, func(a, b runc.Cgroup) bool { return a.Path == b.Path }) {
 		return err
 	}
-	return to.Join(pid)
+	return to.Without(except...).Join(pid)
 }
 
 // standIn is the whole life of one, on its first thread. It returns only if it gets no container.

@@ -83,13 +83,11 @@ func (c call) run() (err error) {
 		awaitCold(transit.Ref{Engine: transit.Podman, ID: c.operand(0)}, transit.Leaving, transit.Restarting)
 		return nil
 	}
-	asked := &Record{Ref: transit.Ref{ID: c.operand(0)}, Runtime: runc.Runtime{
-		Root: c.flags["root"], Systemd: c.flags["systemd-cgroup"] == "true" || c.flags["cgroup-manager"] == "systemd",
-	}}
+	asked := c.asked()
 	if asked.Runtime.Path, err = findRunc(); err != nil {
 		return err
 	} else if asked.ID == "" || os.Geteuid() != 0 || userns.RunningInUserNS() { // a rootless container is no task
-		return c.become(asked)
+		return c.passOn(asked)
 	}
 	known, err := load(asked.Dir())
 	switch {
@@ -115,12 +113,23 @@ func (c call) run() (err error) {
 	return c.become(known)
 }
 
+// asked returns as much of a record as the call tells.
+func (c call) asked() *Record {
+	return &Record{Ref: transit.Ref{ID: c.operand(0)}, Runtime: runc.Runtime{
+		Root: c.flags["root"], Systemd: c.flags["systemd-cgroup"] == "true" || c.flags["cgroup-manager"] == "systemd",
+	}}
+}
+
 func (c call) become(r *Record) error {
-	if c.verb == "exec" && r.Arrived {
+	if c.verb == "exec" {
 		if err := c.takeClocks(r); err != nil {
 			return fmt.Errorf("take the container's clocks: %w", err)
 		}
 	}
+	return c.passOn(r)
+}
+
+func (c call) passOn(r *Record) error {
 	return unix.Exec(r.Runtime.Path, append([]string{r.Runtime.Path}, c.args...), os.Environ())
 }
 
@@ -267,7 +276,8 @@ func (c call) answerForStandIn(r *Record) error {
 }
 
 func (c call) delete(r *Record) error {
-	awaitCold(r.Ref, transit.Leaving) // or the runtime would go on to unmount or remove the files that are being copied
+	_ = os.WriteFile(r.path(deletingName), nil, 0o600) // a full /run must not prevent a delete
+	awaitCold(r.Ref, transit.Leaving)                  // or the runtime would go on to unmount or remove the files that are being copied
 	// Without its stand-in, a container has exited for all that its runtime knows.
 	if r.Arrived && (r.Waiting() || r.StandIn() == 0) {
 		if err := r.End(context.Background()); err != nil {

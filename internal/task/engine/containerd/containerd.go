@@ -21,6 +21,7 @@ import (
 	"github.com/containerd/errdefs/pkg/errgrpc"
 	"golang.org/x/sync/errgroup"
 
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/internal/task/wrapper"
@@ -29,6 +30,8 @@ import (
 const (
 	// killPatience is how long a container may take to die.
 	killPatience = time.Minute
+	// clientPatience is how long a client may take to clear up after its container's exit.
+	clientPatience, clientPoll = 5 * time.Second, 50 * time.Millisecond
 	// restartLabel has containerd start a container by itself. Until one has arrived, it goes by heldRestartLabel.
 	restartLabel, heldRestartLabel = "containerd.io/restart.status", "perch.example/restart.status"
 )
@@ -95,6 +98,11 @@ func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fact
 			} else if keeper := otherKeeper(noted.Namespace, info); keeper != "" {
 				return fmt.Errorf("container %s belongs to %s, whose own records cannot be copied", noted.ID, keeper)
 			}
+			if doomed, err := awaitedByRemover(info); err != nil {
+				return err
+			} else if doomed {
+				facts.Fleeting = info.ID
+			}
 			n.Containers[i].Layer = info.SnapshotKey != ""
 			facts.Need("container", noted.Namespace+"/"+noted.ID, false)
 			if strings.HasPrefix(info.Image, "localhost/") {
@@ -105,9 +113,6 @@ func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fact
 				return err
 			}
 			facts.Labels, facts.StopTimeout = append(facts.Labels, info.Labels), max(facts.StopTimeout, timeout)
-		}
-		if facts.Fleeting, err = fleeting(n); err != nil {
-			return err
 		}
 		return checkNoneLeft(ctx, c, n)
 	})
@@ -154,6 +159,9 @@ func otherKeeper(namespace string, info containers.Container) string {
 
 // Settle implements engine.Engine.
 func (Engine) Settle(ctx context.Context, n *transit.Note) error {
+	if err := ifSheltered(ctx, n, shelter.leave); err != nil {
+		return err
+	}
 	return each(ctx, n, func(c client.Container, labels map[string]string) (err error) {
 		if held := labels[heldRestartLabel]; held != "" {
 			_, err = c.SetLabels(ctx, map[string]string{restartLabel: held, heldRestartLabel: ""})
@@ -162,8 +170,15 @@ func (Engine) Settle(ctx context.Context, n *transit.Note) error {
 	})
 }
 
-// Exists implements engine.Engine.
+// Exists implements engine.Engine. If their move was cut short, it first hands them back to their owner.
 func (Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
+	if !n.Moving() {
+		if err := ifSheltered(ctx, n, shelter.revive, shelter.leave); err != nil {
+			return false, err
+		}
+	} else if s, err := loadShelter(n); s != nil || err != nil {
+		return s != nil, err
+	}
 	found := errors.New("found")
 	err := each(ctx, n, func(client.Container, map[string]string) error { return found })
 	if errors.Is(err, found) {
@@ -181,6 +196,13 @@ func (Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
 
 // Remove implements engine.Engine.
 func (Engine) Remove(ctx context.Context, n *transit.Note) error {
+	if err := deleteAll(ctx, n); err != nil {
+		return err
+	}
+	return ifSheltered(ctx, n, shelter.leave)
+}
+
+func deleteAll(ctx context.Context, n *transit.Note) error {
 	return each(ctx, n, func(c client.Container, _ map[string]string) error {
 		task, err := c.Task(ctx, nil)
 		if err == nil {
@@ -195,12 +217,18 @@ func (Engine) Remove(ctx context.Context, n *transit.Note) error {
 		if ignoreMissing(err) != nil {
 			return err
 		}
-		return c.Delete(ctx, client.WithSnapshotCleanup)
+		return ignoreMissing(c.Delete(ctx, client.WithSnapshotCleanup))
 	})
 }
 
 // Stop implements engine.Engine.
 func (Engine) Stop(ctx context.Context, n *transit.Note) error {
+	// A call that was cancelled could still take effect, after the abort had undone it.
+	uncancelled, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
+	defer cancel()
+	if err := connect(n, func(c *client.Client) error { return takeShelter(uncancelled, c, n) }); err != nil {
+		return err
+	}
 	if err := each(ctx, n, func(c client.Container, _ map[string]string) error { return checkRuns(ctx, c) }); err != nil {
 		return err
 	}
@@ -249,6 +277,21 @@ func checkRuns(ctx context.Context, c client.Container) error {
 
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
+	s, err := loadShelter(n)
+	if err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
+		if err = ifSheltered(ctx, n, shelter.revive); err == nil {
+			err = e.start(ctx, n, s)
+		}
+		if err == nil || s == nil || time.Since(began) > clientPatience || !wait.For(ctx, clientPoll) {
+			return err
+		}
+	}
+}
+
+func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 	return each(ctx, n, func(c client.Container, labels map[string]string) error {
 		if n.Container(c.ID()).Spared {
 			return nil
@@ -275,7 +318,7 @@ func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 			return err
 		}
 		defer func() { _ = io.Close() }()
-		task, err := c.NewTask(ctx, func(string) (cio.IO, error) { return io, nil })
+		task, err := c.NewTask(ctx, func(string) (cio.IO, error) { return io, nil }, s[c.ID()].root)
 		if err != nil {
 			return err
 		}

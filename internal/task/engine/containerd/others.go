@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/containerd/v2/core/containers"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"github.com/prometheus/procfs"
 
@@ -22,11 +24,7 @@ import (
 func joiner(ctx context.Context, c *client.Client, path string, except []transit.Container) (string, error) {
 	all, err := c.ContainerService().List(ctx)
 	for _, info := range all {
-		var config specs.Spec
-		if info.Spec == nil || json.Unmarshal(info.Spec.GetValue(), &config) != nil || config.Linux == nil { // so it is not runc's
-			continue
-		}
-		joined := runc.Namespace(&config, specs.NetworkNamespace)
+		joined := networkOf(info)
 		if joined != nil && sameFile(joined.Path, path) && !slices.ContainsFunc(except, func(c transit.Container) bool { return c.ID == info.ID }) {
 			return info.ID, nil
 		}
@@ -49,24 +47,67 @@ func checkNoneLeft(ctx context.Context, c *client.Client, n *transit.Note) error
 	left, err := joiner(ctx, c, fmt.Sprintf("/proc/%d/ns/net", first.Root()), n.Containers)
 	if left != "" {
 		return fmt.Errorf("container %s would be left without its task; start it through perch-runc, or delete it", left)
+	} else if err != nil {
+		return err
+	}
+	if left, err = founder(ctx, c, n); left != "" {
+		return fmt.Errorf("container %s, the task's first, has stopped and would be left behind with its files; delete it", left)
 	}
 	return err
 }
 
-// fleeting returns a container that a `ctr run --rm` waits to delete. Only that process knows of its plan.
-func fleeting(n *transit.Note) (string, error) {
-	removes := func(arg string) bool { return slices.Contains([]string{"--rm", "-rm", "--rm=true", "-rm=true"}, arg) }
-	all, err := procfs.AllProcs()
-	for _, p := range all {
-		if name, _ := p.Comm(); name != "ctr" || !sameFile(fmt.Sprintf("/proc/%d/root/run", p.PID), "/run") {
-			continue
-		}
-		args, _ := p.CmdLine() // it may have ended
-		for _, c := range n.Containers {
-			if slices.Contains(args, c.ID) && slices.ContainsFunc(args, removes) {
-				return c.ID, nil
-			}
+// founder returns the container that the task's namespace was attached for, if that is no longer one of those that run.
+// Its record names no namespace. ctr calls it NAMESPACE-ID, and other clients by its id.
+func founder(ctx context.Context, c *client.Client, n *transit.Note) (string, error) {
+	first, err := c.ContainerService().Get(ctx, n.Containers[0].ID)
+	if err != nil {
+		return "", err
+	}
+	ids := []string{strings.TrimPrefix(n.Attached, n.Containers[0].Namespace+"-"), n.Attached}
+	if slices.ContainsFunc(n.Containers, func(c transit.Container) bool { return slices.Contains(ids, c.ID) }) {
+		return "", nil
+	}
+	all, err := c.ContainerService().List(ctx)
+	for _, info := range all {
+		if own := networkOf(info); own != nil && own.Path == "" && slices.Contains(ids, info.ID) && joinedThrough(first, info) {
+			return info.ID, nil
 		}
 	}
 	return "", err
+}
+
+// joinedThrough reports whether a container can have come by its namespace through another's process. If not, the other
+// is a namesake of the founder.
+func joinedThrough(later, earlier containers.Container) bool {
+	joined := networkOf(later)
+	return joined != nil && strings.HasPrefix(joined.Path, "/proc/") && earlier.CreatedAt.Before(later.CreatedAt)
+}
+
+// networkOf returns nil for a container that has the machine's network, or is not runc's.
+func networkOf(info containers.Container) *specs.LinuxNamespace {
+	var config specs.Spec
+	if info.Spec == nil || json.Unmarshal(info.Spec.GetValue(), &config) != nil || config.Linux == nil {
+		return nil
+	}
+	return runc.Namespace(&config, specs.NetworkNamespace)
+}
+
+// awaitedByRemover reports whether a `ctr run --rm` waits to delete a container. However late it hears of an exit, it
+// kills and deletes whatever then has the id, so a shelter is not enough.
+func awaitedByRemover(info containers.Container) (bool, error) {
+	all, err := procfs.AllProcs()
+	return slices.ContainsFunc(all, func(p procfs.Proc) bool {
+		if name, _ := p.Comm(); name != "ctr" || !sameFile(fmt.Sprintf("/proc/%d/root/run", p.PID), "/run") {
+			return false
+		}
+		args, _ := p.CmdLine() // it may have ended
+		return runsAndRemoves(args, info)
+	}), err
+}
+
+// runsAndRemoves reads `ctr run FLAG... IMAGE ID COMMAND...`.
+func runsAndRemoves(args []string, info containers.Container) bool {
+	removes := func(arg string) bool { return slices.Contains([]string{"--rm", "-rm", "--rm=true", "-rm=true"}, arg) }
+	at := slices.Index(args, info.Image)
+	return at >= 0 && slices.Index(args[at+1:], info.ID) == 0 && slices.ContainsFunc(args[:at], removes)
 }

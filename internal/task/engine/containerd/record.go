@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/containerd/containerd/api/services/tasks/v1"
@@ -15,12 +16,13 @@ import (
 	"github.com/containerd/containerd/v2/core/leases"
 	"github.com/containerd/containerd/v2/core/remotes/docker"
 	registries "github.com/containerd/containerd/v2/core/remotes/docker/config"
+	"github.com/containerd/containerd/v2/plugins"
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/containerd/typeurl/v2"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/anypb"
 
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/task/transit"
 )
 
@@ -79,14 +81,7 @@ func export(ctx context.Context, c *client.Client, id, token string) (r record, 
 	if err != nil {
 		return r, err
 	}
-	r = record{
-		ID: id, Labels: info.Labels, Runtime: info.Runtime.Name, Options: typeurl.MarshalProto(info.Runtime.Options),
-		Config: typeurl.MarshalProto(info.Spec), Extensions: map[string]*anypb.Any{}, Image: info.Image,
-	}
-	for name, extension := range info.Extensions {
-		r.Extensions[name] = typeurl.MarshalProto(extension)
-	}
-	if info.SnapshotKey == "" {
+	if r = recordOf(info); info.SnapshotKey == "" {
 		return r, nil
 	}
 	if image, err := c.ImageService().Get(ctx, info.Image); err == nil { // or else the target must have its layers
@@ -94,8 +89,34 @@ func export(ctx context.Context, c *client.Client, id, token string) (r record, 
 		r.Pinned = name + "@" + image.Target.Digest.String()
 	}
 	snapshot, err := c.SnapshotService(info.Snapshotter).Stat(ctx, info.SnapshotKey)
-	r.Snapshotter, r.Parent = info.Snapshotter, snapshot.Parent
+	r.Parent = snapshot.Parent
 	return r, err
+}
+
+func recordOf(info containers.Container) record {
+	r := record{
+		ID: info.ID, Labels: info.Labels, Runtime: info.Runtime.Name, Options: typeurl.MarshalProto(info.Runtime.Options),
+		Config: typeurl.MarshalProto(info.Spec), Extensions: map[string]*anypb.Any{}, Image: info.Image,
+	}
+	for name, extension := range info.Extensions {
+		r.Extensions[name] = typeurl.MarshalProto(extension)
+	}
+	if info.SnapshotKey != "" {
+		r.Snapshotter = info.Snapshotter
+	}
+	return r
+}
+
+// info is the reverse, and names no snapshot.
+func (r record) info() containers.Container {
+	info := containers.Container{
+		ID: r.ID, Labels: r.Labels, Image: r.Image, Spec: r.Config, Snapshotter: r.Snapshotter,
+		Runtime: containers.RuntimeInfo{Name: r.Runtime, Options: r.Options}, Extensions: map[string]typeurl.Any{},
+	}
+	for name, extension := range r.Extensions {
+		info.Extensions[name] = extension
+	}
+	return info
 }
 
 // Prepare implements engine.Engine.
@@ -143,13 +164,28 @@ func (r record) fetch(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	unix.Sync() // containerd does not, and the source is about to drop its copy of the container
+	if err := r.syncImage(ctx, c); err != nil {
+		return err
+	}
 	named := image.Metadata()
 	named.Name = r.Image
 	if _, err := c.ImageService().Create(ctx, named); err != nil && !errdefs.IsAlreadyExists(err) {
 		return err
 	}
 	return missing()
+}
+
+// syncImage writes out what was pulled. containerd does not, and the source is about to drop its copy of the container.
+func (r record) syncImage(ctx context.Context, c *client.Client) error {
+	stores, err := c.IntrospectionService().Plugins(ctx, fmt.Sprintf("type==%q", plugins.ContentPlugin), fmt.Sprintf("type==%q,id==%q", plugins.SnapshotPlugin, r.Snapshotter))
+	for _, store := range stores.GetPlugins() {
+		if root := store.GetExports()["root"]; root != "" {
+			err = errors.Join(err, vfs.Dir(root).SyncFileSystem())
+		} else { // a proxy need not say where it writes
+			syscall.Sync()
+		}
+	}
+	return err
 }
 
 // Import implements engine.Engine.
@@ -179,17 +215,11 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 }
 
 func (r record) create(ctx context.Context, c *client.Client, token string) error {
-	info := containers.Container{
-		ID: r.ID, Labels: r.Labels, Image: r.Image, Spec: r.Config, Snapshotter: r.Snapshotter,
-		Runtime: containers.RuntimeInfo{Name: r.Runtime, Options: r.Options}, Extensions: map[string]typeurl.Any{},
-	}
+	info := r.info()
 	info.Labels[transit.Label] = token
 	if status := info.Labels[restartLabel]; status != "" {
 		info.Labels[heldRestartLabel] = status
 		delete(info.Labels, restartLabel)
-	}
-	for name, extension := range r.Extensions {
-		info.Extensions[name] = extension
 	}
 	if r.Snapshotter != "" {
 		info.SnapshotKey = r.ID + "-" + token

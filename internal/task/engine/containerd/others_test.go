@@ -1,0 +1,23 @@
+package containerd
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/containerd/containerd/v2/core/containers"
+)
+
+func TestOnlyTheCtrThatRunsAContainerRemovesIt(t *testing.T) {
+	for line, want := range map[string]bool{
+		"ctr run --rm --cni box db sleep 9":   true,
+		"ctr run box db prog --rm":            false,
+		"ctr run --rm box client --host db":   false,
+		"ctr run --rm --hostname db box web":  false,
+		"ctr run --rm box client echo box db": false,
+		"ctr image pull box":                  false,
+	} {
+		if got := runsAndRemoves(strings.Fields(line), containers.Container{ID: "db", Image: "box"}); got != want {
+			t.Errorf("%s: %v", line, got)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package runc
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// runc keeps a container's state in ROOT/ID/stateName.
+const defaultRoot, stateName = "/run/runc", "state.json"
+
+// A State is a copy of what runc keeps of a container, for a call that the original would mislead.
+type State struct {
+	// Pid and Started are the first process's. That time is in ticks, by the clock of the runc that started it.
+	Pid     int    `json:"init_process_pid"`
+	Started uint64 `json:"init_process_start"`
+
+	runtime Runtime
+	id      string
+	all     map[string]any
+}
+
+// StateDir returns a directory that runc removes with the container.
+func (r Runtime) StateDir(id string) string { return filepath.Join(cmp.Or(r.Root, defaultRoot), id) }
+
+// ReadState returns fs.ErrNotExist if runc has no such container.
+func (r Runtime) ReadState(id string) (*State, error) {
+	text, err := os.ReadFile(filepath.Join(r.StateDir(id), stateName))
+	if err != nil {
+		return nil, err
+	}
+	s, decoder := &State{runtime: r, id: id}, json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber() // since limits take all 64 bits
+	return s, cmp.Or(json.Unmarshal(text, s), decoder.Decode(&s.all))
+}
+
+// ForDump returns a runtime whose copy of a container's state, below root, names a joined network namespace by the
+// container's own process. The path that it joined by may have been that of a container which has since ended.
+func (r Runtime) ForDump(id, root string) (Runtime, error) {
+	s, err := r.ReadState(id)
+	if err != nil {
+		return r, err
+	}
+	config, _ := s.all["config"].(map[string]any)
+	namespaces, _ := config["namespaces"].([]any)
+	for _, entry := range namespaces {
+		if n, _ := entry.(map[string]any); n["type"] == "NEWNET" && n["path"] != nil && n["path"] != "" {
+			n["path"] = fmt.Sprintf("/proc/%d/ns/net", s.Pid)
+		}
+	}
+	return s.SaveIn(root)
+}
+
+// SaveIn returns a runtime that finds the copy below another root.
+func (s *State) SaveIn(root string) (Runtime, error) {
+	r := s.runtime
+	r.Root, s.all["init_process_start"] = root, s.Started
+	path := filepath.Join(r.StateDir(s.id), stateName)
+	draft := path + rand.Text() // since calls overlap
+	text, err := json.Marshal(s.all)
+	if err := cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(draft, text, 0o600)); err != nil {
+		return r, err
+	}
+	return r, os.Rename(draft, path)
+}
