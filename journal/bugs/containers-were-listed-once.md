@@ -12,8 +12,6 @@ The target checks that the ids are free after it has saved the note, which keeps
 
 A token in the wrapper's record was rejected on paper: two arrivals with one id would both find the first note.
 
-**Left.** Podman keeps the record of a sidecar that was refused its start, and cannot remove the source's container until its owner has removed that.
-
 **Tests.** The scripts `podman-move-kills-a-late-sidecar`, `containerd-abort-kills-a-namesake`, `containerd-delete-cuts-off-a-later-container` and `containerd-move-leaves-a-stopped-sidecar`.
 
 **Cost.** The look for strangers took 17 to 32 ms on a busy machine with 775 processes. It first ran before the dump, and now runs beside it.

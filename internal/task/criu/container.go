@@ -36,7 +36,7 @@ type Container struct {
 	note string
 
 	members []*member    // as Trees last found them, or as they arrive
-	found   []*member    // by Trees, with the pause container
+	found   []*member    // by Trees or Adopt, with the pause container
 	alone   func() error // says in the freeze whether another has come since
 	known   bool         // a move began in this process, so the members are right
 	cold    bool
@@ -202,6 +202,7 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 	if err != nil {
 		return nil, err
 	}
+	c.found = members
 	for i, b := range append([]bundle{d.bundle}, d.Others...) {
 		m := &member{runtime: runc.Default, home: filepath.Join(c.bundles(), fmt.Sprint(i))}
 		if at := slices.IndexFunc(members, func(m *member) bool { return m.sourceID() == b.ID }); at >= 0 {

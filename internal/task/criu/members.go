@@ -154,3 +154,13 @@ func (c *Container) checkNamespaces() error {
 	}
 	return nil
 }
+
+// PauseProcesses returns the first process of the pod's pause container, if there is one. It follows Trees or Adopt.
+func (c *Container) PauseProcesses() (pids []int) {
+	for _, m := range c.found {
+		if m.noted.Pause {
+			pids = append(pids, m.record.Root())
+		}
+	}
+	return pids
+}

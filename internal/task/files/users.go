@@ -195,6 +195,9 @@ func (u *users) look(task []int, frozen bool, due func(key string) bool) (err er
 	here, _ := os.Readlink("/proc/self/ns/mnt")
 	first, _ := os.Readlink(proc + "/1/ns/mnt")
 	ours, seen := map[string]bool{}, map[string]bool{here: true}
+	if u.task.Pause != nil {
+		task = append(u.task.Pause(), task...)
+	}
 	for _, pid := range task {
 		for _, kind := range []string{"mnt", "net"} {
 			if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", pid, kind)); err == nil {

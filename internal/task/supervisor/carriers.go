@@ -19,8 +19,8 @@ import (
 // pipeline returns a workload's mover, with all that travels beside its images.
 func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
 	task := files.Task{Recorder: s.recorder, Machine: s.Task.Dir}
-	if container, ok := w.(interface{ Files() ([]files.Tree, error) }); ok {
-		task.Trees = container.Files
+	if container, ok := w.(*criu.Container); ok {
+		task.Trees, task.Pause = container.Files, container.PauseProcesses
 	}
 	var carriers []criu.Carrier
 	if task.Recorder != nil || task.Trees != nil {

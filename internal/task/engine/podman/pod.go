@@ -5,10 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
@@ -23,6 +28,8 @@ type pod struct {
 	Infra container
 	// Sysctl is the infra container's, which neither inspection shows.
 	Sysctl map[string]string
+	// BoundFiles are those sources of its bind mounts that are not directories.
+	BoundFiles []string `json:",omitempty"`
 }
 
 type podSettings struct {
@@ -68,7 +75,51 @@ func (e Engine) exportPod(ctx context.Context, infra container) (*pod, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pod{ID: s.ID, Name: s.Name, Said: said, Infra: infra, Sysctl: config.Linux.Sysctl}, nil
+	p := &pod{ID: s.ID, Name: s.Name, Said: said, Infra: infra, Sysctl: config.Linux.Sysctl}
+	for _, m := range infra.Mounts {
+		if source, err := os.Stat(m.Source); err == nil && !source.IsDir() { // the copying of files reports a failure
+			p.BoundFiles = append(p.BoundFiles, m.Source)
+		}
+	}
+	return p, nil
+}
+
+// holdPlaces makes the missing sources of the pod's bind mounts. Podman makes no pod without them, and they arrive later.
+func (p *pod) holdPlaces() (made placeholders, err error) {
+	for _, m := range p.Infra.Mounts {
+		if m.Type == "bind" && err == nil {
+			err = made.add(m.Source, slices.Contains(p.BoundFiles, m.Source))
+		}
+	}
+	return made, err
+}
+
+// placeholders are paths, with each directory before what it holds.
+type placeholders []string
+
+func (p *placeholders) add(path string, isFile bool) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err := p.add(filepath.Dir(path), false)
+	if err == nil && isFile {
+		err = unix.Mknod(path, unix.S_IFREG, 0)
+	} else if err == nil {
+		err = os.Mkdir(path, 0o755)
+	}
+	if err == nil {
+		*p = append(*p, path)
+	}
+	return err
+}
+
+// remove spares any that another has filled.
+func (p placeholders) remove() {
+	for _, path := range slices.Backward(p) {
+		if now, err := os.Lstat(path); err == nil && (now.IsDir() || now.Size() == 0) {
+			_ = os.Remove(path) // the copying of files judges what stays
+		}
+	}
 }
 
 func (p *pod) flags(n *transit.Note) ([]string, error) {
@@ -134,6 +185,11 @@ func (p *pod) flags(n *transit.Note) ([]string, error) {
 // createPod starts the pod's pause container, and so has the task's network namespace attached.
 func (e Engine) createPod(ctx context.Context, n *transit.Note, p *pod, save func() error) error {
 	flags, err := p.flags(n)
+	if err != nil {
+		return err
+	}
+	held, err := p.holdPlaces()
+	defer held.remove()
 	if err != nil {
 		return err
 	}

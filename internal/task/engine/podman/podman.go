@@ -35,13 +35,19 @@ func (e Engine) do(ctx context.Context, args ...string) error {
 	return err
 }
 
-// list returns the words that a command prints. Podman fails a listing if a container goes meanwhile, so it tries again.
+// list returns the words that a survey prints.
 func (e Engine) list(ctx context.Context, args ...string) ([]string, error) {
+	out, err := e.survey(ctx, args...)
+	return strings.Fields(string(out)), err
+}
+
+// survey runs a command that looks at every container. Podman fails that if one goes meanwhile, so it tries again.
+func (e Engine) survey(ctx context.Context, args ...string) ([]byte, error) {
 	out, err := e(ctx, args...)
 	for tries := 1; err != nil && ctx.Err() == nil && tries < listTries; tries++ {
 		out, err = e(ctx, args...)
 	}
-	return strings.Fields(string(out)), err
+	return out, err
 }
 
 const listTries = 5
@@ -83,8 +89,9 @@ type container struct {
 	Dependencies     []string
 	Mounts           []mount
 	State            struct {
-		Status string
-		Pid    int
+		Status    string
+		Pid       int
+		StartedAt time.Time
 	}
 	Config struct {
 		Labels        map[string]string
@@ -331,6 +338,9 @@ func (e Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
 
 // Remove implements engine.Engine.
 func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
+	if err := e.removeLatecomers(ctx, n); err != nil {
+		return err
+	}
 	for _, id := range slices.Backward(ids(n)) {
 		if err := e.remove(ctx, id); err != nil {
 			return err
@@ -342,6 +352,25 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 		}
 	}
 	return e.removeVolumes(ctx, n)
+}
+
+// removeLatecomers removes the containers that were made to join the task in mid-move. They were never let run, and now
+// never can, but Podman would keep the task's for their sake. Their volumes stay.
+func (e Engine) removeLatecomers(ctx context.Context, n *transit.Note) error {
+	others, err := e.others(ctx, n)
+	var removeAbove func(id string)
+	removeAbove = func(id string) {
+		for _, other := range others {
+			if other.State.StartedAt.IsZero() && slices.Contains(other.Dependencies, id) {
+				removeAbove(other.ID)
+				err = errors.Join(err, e.do(ctx, "rm", "--ignore", other.ID))
+			}
+		}
+	}
+	for _, id := range allIDs(n) {
+		removeAbove(id)
+	}
+	return err
 }
 
 func (e Engine) remove(ctx context.Context, container string) error {

@@ -47,3 +47,31 @@ func TestOnlyTheTasksOwnVolumeIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestAPullFailsUnlessPodmansStorageIsSynced(t *testing.T) {
+	dir := t.TempDir()
+	for root, synced := range map[string]bool{dir: true, dir + "/missing": false} {
+		podman := Engine(func(context.Context, ...string) ([]byte, error) { return []byte(root + "\n"), nil })
+		if err := podman.pull(t.Context(), "image"); (err == nil) != synced {
+			t.Errorf("%s: %v", root, err)
+		}
+	}
+}
+
+func TestOnlyDependentsThatNeverRanGoWithATask(t *testing.T) {
+	var removed []string
+	podman := Engine(func(_ context.Context, args ...string) ([]byte, error) {
+		switch args[0] {
+		case "rm":
+			removed = append(removed, args[len(args)-1])
+		case "container":
+			return []byte(`[{"ID": "late", "Dependencies": ["db"]}, {"ID": "later", "Dependencies": ["late"]}, {"ID": "unrelated"},
+				{"ID": "ran", "Dependencies": ["db"], "State": {"StartedAt": "2020-01-01T00:00:00Z"}}]`), nil
+		}
+		return []byte("late later unrelated ran"), nil
+	})
+	err := podman.Remove(t.Context(), &transit.Note{Containers: []transit.Container{{Ref: transit.Ref{ID: "db"}}}})
+	if got := strings.Join(removed, " "); err != nil || got != "later late db" {
+		t.Errorf("removed %q: %v", got, err)
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/internal/task/wrapper"
@@ -179,8 +180,7 @@ func (e Engine) fetch(ctx context.Context, image image) error {
 		if found || isLocal(digest) {
 			continue
 		}
-		if err = e.do(ctx, "pull", "--quiet", "--", digest); err == nil {
-			unix.Sync() // Podman does not, and the source is about to drop its copy of the container
+		if err = e.pull(ctx, digest); err == nil {
 			found, err = e.has(ctx, "image", image.ID)
 		}
 	}
@@ -191,6 +191,18 @@ func (e Engine) fetch(ctx context.Context, image image) error {
 		return err
 	}
 	return e.do(ctx, "tag", "--", image.ID, image.Name) // or the restore would pull by that name
+}
+
+// pull returns once an image is on disk. Podman does not wait for that, and the source is about to drop its copy of the container.
+func (e Engine) pull(ctx context.Context, name string) error {
+	if err := e.do(ctx, "pull", "--quiet", "--", name); err != nil {
+		return err
+	}
+	root, err := e.survey(ctx, "info", "--format", "{{.Store.GraphRoot}}")
+	if err != nil {
+		return err
+	}
+	return vfs.Dir(bytes.TrimSpace(root)).SyncFileSystem()
 }
 
 // Import implements engine.Engine.
