@@ -8,6 +8,6 @@
 
 **Fix.** The mapping is registered with a userfaultfd that turns a missing page into `SIGBUS`, which the comparison already survives. Without one, the file is read until the freeze.
 
-**Test.** `TestAComparisonFillsNoHoleThatWasPunchedUnderIt`. The script no longer leaves out `late-holes`.
+**Test.** `TestAComparisonFillsNoHoleThatWasPunchedUnderIt`.
 
 **Cost.** One call for each mapping, before the freeze.

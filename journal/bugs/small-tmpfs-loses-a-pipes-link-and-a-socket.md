@@ -8,7 +8,7 @@
 
 **Fix.** It is copied ahead, like a large one. One that gets such files only during the move is carried if it can be, and otherwise the move asks to be tried again.
 
-**Tests.** The script, and `holds-server-in-a-tmpfs-through-moves`. No test reaches the refusal.
+**Tests.** The script, `holds-server-in-a-tmpfs-through-moves` and `TestTarIsGivenNoSocketAndNoLinkedPipe`.
 
 **Cost.** None in formats. The freeze was not timed.
 
