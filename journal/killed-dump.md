@@ -58,7 +58,7 @@ Reading the registers by BPF would save up to 20 ms, but kernels keep the vector
 ## What is left
 
 - A program's supervisor is process 1 of its namespace, so killing that ends the program, in a dump or out of one.
-- A `SIGCONT` from outside lifts the brake. If CRIU is killed as well, the task [survives but may be disturbed](bugs/sigcont-and-a-killed-dump.md). That entry stands for the next two as well.
+- A `SIGCONT` from outside lifts the brake. If CRIU is killed as well, the task [may still be disturbed, or die](bugs/sigcont-and-a-killed-dump.md). That entry stands for the next two as well.
 - By reading, a seccomp filter that kills for one of CRIU's calls can do so if CRIU dies between that call's entry and the filter. The runtimes' filters return errors instead.
 - A process that handles all of `SIGTSTP`, `SIGTTIN` and `SIGTTOU` gets no waiting signal. Its first thread may run for an instant with its sockets in repair mode.
 - Only 64-bit programs on x86-64 are mended.

@@ -52,6 +52,9 @@ Each has a script of that name. Every fix was checked again by the tester.
 - After the fix above, one `mremap` failed with `EFAULT`, in a move whose CRIU was killed. The guess was a stale bound at a shared mapping, but a program built for that showed none in 24 moves.
 - After its supervisor had been killed, a target twice called a renamed directory of the task's "not the task's". The next move committed.
 
+A later search for that `mremap`, and for the area that once [arrived write-only](../precopy.md), found neither in 160 moves of `TestRandomMovesChangeNoByte` (`-seed 77 -moves 40`), which compares every area's bounds and rights.
+No area differed after a killed CRIU either, in `TestATreeIsAsItWasWheneverCRIUIsKilled`. The open `precopy-keeps-a-new-mapping-from-merging` gives the same `EFAULT`.
+
 ## Not tried
 
 Bare runc, nginx, Go servers, zero-copy sends, swap, cgroup v2 and tasks that are not root's. containerd, the JVM and Node ran only in `container-rack`.

@@ -413,7 +413,7 @@ func (n *brakeNote) rescue() error {
 		return err
 	}
 	tids, err := threadsOf(n.PID)
-	diverted, unrescued := spread(slices.DeleteFunc(n.Saved.Threads, func(c trace.Context) bool { return !slices.Contains(tids, c.Thread) }), trace.RescueThreads)
+	diverted, unrescued := spread(slices.DeleteFunc(n.Saved.Threads, func(c trace.Context) bool { return !slices.Contains(tids, c.Thread) }), n.Saved.RescueThreads)
 	if err := cmp.Or(err, unrescued, endRepairs(Tree{still: []process{{pid: n.PID}}})); err != nil {
 		return err
 	} else if armed, err := n.Saved.IsArmed(); !armed {

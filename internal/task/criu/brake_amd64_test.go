@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"github.com/vishvananda/netlink"
@@ -212,12 +213,19 @@ func TestASleepIsFoundThatWasJustAboutToGoOn(t *testing.T) {
 	}
 }
 
-// continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it.
+// continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it. It sends none while CRIU has another
+// thread than the first, since part of that time is still fatal: see killed-dump-can-still-disturb-a-task.
 func continueAndKill(t *testing.T, root, n int) (killed bool) {
 	tree, b := Tree{Root: root}, new(brake)
 	must(0, errors.Join(b.apply(&tree), tree.settleDescriptors(), b.noteDescriptors(tree), b.noteSockets(tree)))
 	must(b.seized(tree))
-	killed = dumpUntil(t, root, n, func() { must(0, unix.Kill(-root, unix.SIGCONT)) })
+	killed = dumpUntil(t, root, n, func() {
+		if !slices.ContainsFunc(must(threadsOf(root)), func(tid int) bool {
+			return tid != root && strings.Contains(string(must(readProc(procPath(tid, "status")))), "SigBlk:\tffff")
+		}) {
+			must(0, unix.Kill(-root, unix.SIGCONT))
+		}
+	})
 	letGo(t, b, root)
 	return killed
 }
@@ -259,5 +267,26 @@ func TestAKilledCRIULeavesNoProcess(t *testing.T) {
 	must(0, errors.Join(theirs.Close(), ours.SetReadDeadline(time.Now().Add(time.Minute))))
 	if _, err := io.ReadAll(ours); errors.Join(err, ours.Close()) != nil {
 		t.Error("one still has its descriptors:", err)
+	}
+}
+
+func TestAThreadThatHasRunWithCRIUsMaskIsNotRewound(t *testing.T) {
+	t.Parallel()
+	root, state := sleepers(t)
+	b := new(brake)
+	must(0, b.apply(&Tree{Root: root}))
+	for i := range b.notes[root].Saved.Threads {
+		b.notes[root].Saved.Threads[i].Regs.Rip = 0 // as out of date as can be
+	}
+	must(0, spare.Thread(func() error {
+		thread, mask := must(trace.Seize(root)), ^uint64(1<<(unix.SIGTRAP-1))
+		stop := must(thread.Wait())
+		if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SETSIGMASK, uintptr(root), 8, uintptr(unsafe.Pointer(&mask)), 0, 0); errno != 0 {
+			return errno
+		}
+		return errors.Join(thread.Detach(stop), unix.Kill(root, unix.SIGCONT))
+	}))
+	if letGo(t, b, root); stateOf(root) != state {
+		t.Errorf("now:\n%s\nbefore:\n%s", stateOf(root), state)
 	}
 }

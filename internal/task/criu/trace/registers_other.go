@@ -45,7 +45,7 @@ func SaveThreads([]int) ([]Context, error) { return nil, nil }
 func RestoreThreads([]Context) ([]int, error) { return nil, nil }
 
 // RescueThreads has none to rescue.
-func RescueThreads([]Context) ([]int, error) { return nil, nil }
+func (*Saved) RescueThreads([]Context) ([]int, error) { return nil, nil }
 
 // SaveAreas saves nothing.
 func (*Saved) SaveAreas() error { return nil }

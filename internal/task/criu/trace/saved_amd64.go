@@ -237,12 +237,21 @@ func RestoreThreads(all []Context) (diverted []int, err error) {
 }
 
 // RescueThreads is RestoreThreads for a process that has run since. Only a thread that is still in CRIU's code has not.
-func RescueThreads(all []Context) (diverted []int, err error) {
+// Another may have its mask, and gets only that back.
+func (s *Saved) RescueThreads(all []Context) (diverted []int, err error) {
+	areas, err := areasOf(s.PID)
+	isForeign := func(at uint64) bool {
+		return at == s.SpinAt || at-s.CodeAt < criusCallSize || slices.ContainsFunc(areas, func(a *procfs.ProcMap) bool {
+			return strings.HasPrefix(a.Pathname, criusCode) && uint64(a.StartAddr) <= at && at < uint64(a.EndAddr)
+		})
+	}
 	for _, c := range all {
 		caught := false
 		unseen := eachStopped([]int{c.Thread}, func(d *detour) error {
-			caught = d.mask == criusMask
-			return nil
+			if caught = d.mask == criusMask && isForeign(d.regs.Rip); caught || d.mask != criusMask {
+				return nil
+			}
+			return ptraceWith(d.thread, unix.PTRACE_SETSIGMASK, &c.Mask)
 		})
 		if caught {
 			_, unseen = RestoreThreads([]Context{c})
