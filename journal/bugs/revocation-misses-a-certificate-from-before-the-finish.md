@@ -10,3 +10,5 @@
 Agents could report their certificates once the version rises, which takes a new call and operation, and was not built.
 
 **Test.** `revocation-misses-a-certificate-from-before-the-finish` is expected to fail.
+So is `TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff`: 0.5 recorded a change-over for every host at the address,
+so the first revocation cuts off one with a directory of its own.

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/tests/known"
 )
@@ -101,4 +103,15 @@ func TestARevocationBeforeAnyReceiptHidesNoEarlierOne(t *testing.T) {
 		symptom = errors.New("the receipt is ignored")
 	}
 	known.Fails(t, "restore-admits-a-revoked-machine-until-a-receipt", symptom)
+}
+
+func TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff(t *testing.T) {
+	w := &world{Machine: New(0), t: t, layouts: version.V5}
+	for i, name := range []string{"a", "apart", "scrap"} {
+		w.enrol(name, locator(i/2)+addr.Locator(i), Credential{})
+	}
+	w.must(&Admit{Name: "a", Key: "k", From: locator(0)}, Committed)
+	w.amending = true
+	w.must(&Revoke{Name: "scrap", Seed: 1}, Committed)
+	known.Fails(t, "revocation-misses-a-certificate-from-before-the-finish", w.Admits(Credential{}, locator(0).AddrPort().Addr()))
 }
