@@ -11,3 +11,6 @@
 **Test.** `TestAComparisonFillsNoHoleThatWasPunchedUnderIt`.
 
 **Cost.** One call for each mapping, before the freeze.
+
+**Still open:** `dump-fills-the-first-hole-of-a-tmpfs-file`. To take that race for the only cause was a wrong guess: the random script failed again, at a file's first page.
+CRIU's look for a build id fills that page of each open file in a tmpfs. With `file-validation filesize` the script holds. That was not kept, since the check keeps a task from being restored on another binary.
