@@ -43,7 +43,7 @@ The scripts outside CI were played on aa3f1ed0, four at a time on cores that oth
 |---|---|
 | `backup-without-hard-links` | [A bug of the product's](bugs/backup-fails-on-a-bucket.md). |
 | `ipv4-datagrams-are-spliced-after-a-loss` | Its verdict was empty. Python's unbuffered `print` is several writes, and the rig read half a line. It now reads only whole ones. |
-| Those that restore a backup of 0.3 | Their set-up lacked `--store-id`, which 0.5 made necessary. |
+| Those that restore a backup of 0.3 | Their set-up lacked `--store-id`, which 0.5 made necessary. One also repeated an undated request for ever, which is unknown for ten minutes after a restore. |
 | `holds-random-files-and-memory` | It still left out nine operations for bugs that were fixed. |
 
 The record checker had not been run since 0.5. Seed 7 found that a repeated move could name another checkpoint's host, which is fixed.
