@@ -111,6 +111,21 @@ bugs:
       If the process that made a Unix connection has ended, or has given up that user for good, `SO_PEERCRED` names another process after a live move. The user and group are right.
     tests:
       - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasEnded}
+  - name: move-closes-a-lucene-index
+    kind: wrong answer
+    text: >-
+      A moved file has a new time of birth, which a running program may take for another file. A JVM with an open Lucene index is therefore refused a live move. Move such tasks cold.
+    scripts: [move-closes-a-lucene-index]
+  - name: unusual-tmpfs-loses-a-pipes-link-and-a-socket
+    kind: wrong answer
+    text: >-
+      In a container's tmpfs that is mounted twice or has an unusual option, a live move makes a named pipe's two hard links two pipes, and drops a closed socket's file.
+    scripts: [unusual-tmpfs-loses-a-pipes-link-and-a-socket]
+  - name: dry-run-overfills-a-second-disk
+    kind: wrong answer
+    text: >-
+      A dry run checks each task alone against a disk other than `task-data-dir`'s. It can pass though they do not all fit, and the drain is then refused some.
+    scripts: [dry-run-overfills-a-second-disk]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -129,7 +144,7 @@ bugs:
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang
     text: >-
-      If CRIU is killed in a dump, and the task is also sent `SIGCONT` or handles all three stop signals, a sleep can end early and a socket call can fail. A task whose seccomp filter kills for one of CRIU's calls can die.
+      If CRIU is killed in a dump, and the task is also sent `SIGCONT` or handles all three stop signals, a sleep can end early and a socket call can fail. With `SIGCONT`, a process of several threads can die, and so, even without it, can one whose seccomp filter kills for one of CRIU's calls.
     tests:
       - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
   - name: root-task-reaches-the-keys
@@ -140,9 +155,29 @@ bugs:
   - name: restore-admits-a-revoked-machine-until-a-receipt
     kind: hole
     text: >-
-      A store that is restored from before a revocation admits that machine until a node with the new key calls it. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
+      A store that is restored from before a revocation admits that machine until a node with the new key calls it, and for good if another machine is revoked before then. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
     tests:
       - {package: internal/store/state, name: TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt}
+      - {package: internal/store/state, name: TestARevocationBeforeAnyReceiptHidesNoEarlierOne}
+  - name: revocation-misses-a-certificate-from-before-the-finish
+    kind: hole
+    text: >-
+      If a running host's machine took a token with another name before `perch upgrade finish`, revoking the host leaves that certificate working. Revoke both names. If only one of a machine's two cluster directories changed over by then, change the other over before you revoke any machine, or its host is cut off.
+    scripts: [revocation-misses-a-certificate-from-before-the-finish]
+    tests:
+      - {package: internal/store/state, name: TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff}
+  - name: stale-host-revives-an-ended-peering
+    kind: hole
+    text: >-
+      A peering ends after the backup, and the only hosts to rejoin the restored store had not heard of that. Those tenants are peered again. Check the peerings after a restore.
+    tests:
+      - {package: internal/store/state, name: TestAHostThatMissedAnUnpeeringRevivesNoPeering}
+  - name: stopped-agent-keeps-the-shared-certificate
+    kind: hole
+    text: >-
+      If a machine with two hosts changes over after a revocation while one agent is stopped, the shared `host.pem` works at its address until the next revocation. Change over while both run.
+    tests:
+      - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
   - name: replaced-image-file-stops-a-drain
     kind: other promise
     text: >-
@@ -279,6 +314,37 @@ bugs:
       If a Go program first dialed after the backup that the store was restored from, its crash leaves a lost task. Delete that task.
     tests:
       - {package: internal/store/state, name: TestADialerThatARestoreFoundIsDeletedAtItsCrash}
+  - name: unknown-tasks-checkpoint-ends-unseen
+    kind: other promise
+    text: >-
+      A watch has no event when the checkpoint dies of a task that a reopened store still has as `unknown`. Get the task again before you restart it.
+    tests:
+      - {package: internal/store/state, name: TestTheEndOfAnUnknownTasksCheckpointIsAnEvent}
+  - name: aborted-cold-move-empties-a-tmpfs
+    kind: other promise
+    text: >-
+      If a cold move aborts after the stop, a container of Podman or containerd starts again with empty tmpfs mounts and a new `/etc/hosts`, as after any restart.
+    scripts: [aborted-cold-move-empties-a-tmpfs]
+  - name: dump-fills-the-first-hole-of-a-tmpfs-file
+    kind: other promise
+    text: >-
+      If an open file in a tmpfs begins with a hole, a live move may allocate that page. Its contents are right.
+    scripts: [dump-fills-the-first-hole-of-a-tmpfs-file]
+  - name: unwatchable-mount-stops-every-program
+    kind: other promise
+    text: >-
+      While a host has a writable ramfs, or FUSE or NFS that the target does not share, none of its programs can move. Unmount it, or make it read-only.
+    scripts: [unwatchable-mount-stops-every-program]
+  - name: own-leftovers-leave-no-room-for-a-move-back
+    kind: other promise
+    text: >-
+      The files that a task left on a host take room until its move back commits, so one with over half of a disk cannot return. Delete them first.
+    scripts: [own-leftovers-leave-no-room-for-a-move-back]
+  - name: watcher-of-opens-moves-only-cold
+    kind: other promise
+    text: >-
+      A task that watches its local files for opens or reads, as with `IN_ALL_EVENTS`, is refused a live move. Watch only for changes, or move it cold.
+    scripts: [watcher-of-opens-moves-only-cold]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
