@@ -36,7 +36,7 @@ Any other descriptor without one is not SQLite's, which ends the guess about emp
 | A closed connection's descriptor is kept for reuse | The record lists it. It is found again by the numbers, so in such a process any file's answer counts. |
 | A target of an earlier release would ignore the records | They come with a stream that it has no place for, so it refuses. |
 
-After 50 tries and half a second, or after 5 s, the move aborts.
+After 50 tries and half a second, or after 5 s, the move aborts. A Python thread that did nothing but `stat` its own database made three of four moves abort so, and the task ran on.
 
 These are moves of programs that write as fast as they can to a tmpfs, on four cores, with lasting connections and with one for each row. Every move was live, and no row was lost.
 

@@ -66,8 +66,12 @@ func readDeletedAttributes(s subject) (a attributes, err error) {
 	var file unix.Stat_t
 	if !strings.HasSuffix(s.name, deletedMark) {
 		return a, nil
-	} else if err := unix.Stat(s.link(), &file); err != nil || file.Nlink != 0 || file.Mode&unix.S_IFMT != unix.S_IFREG {
+	} else if err := unix.Stat(s.link(), &file); err != nil || file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return a, err
+	} else if file.Nlink != 0 { // which may count a name in the image
+		if names, err := s.file().Names(); err != nil || names != 0 {
+			return a, err
+		}
 	}
 	var system unix.Statfs_t
 	if a, err = attributesOf(s.link()); unix.Statfs(s.link(), &system) == nil && system.Flags&unix.ST_RDONLY != 0 {

@@ -2,7 +2,9 @@ package criu
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,8 +17,14 @@ import (
 
 const deletedMark = " (deleted)"
 
-// checkDeletedFiles fails for a file that is open or mapped by a name which has gone, unless CRIU can take it along.
-func checkDeletedFiles(tree Tree) error {
+// checkDeletedFiles fails for a file that is open or mapped by a name which has gone, unless it can be taken along.
+func checkDeletedFiles(tree Tree) error { return otherNames{}.find(tree) }
+
+// find does that, and notes each such file that has to be opened by another name.
+func (o otherNames) find(tree Tree) error {
+	if tree.own != nil {
+		tree.own = sync.OnceValues(tree.own)
+	}
 	names := map[int]map[string]string{} // by process, and by link under /proc
 	err := tree.eachProcess(func(pid int, _ status) error {
 		names[pid] = map[string]string{}
@@ -49,32 +57,58 @@ func checkDeletedFiles(tree Tree) error {
 		})
 		for link, name := range links {
 			if err == nil {
-				err = checkDeleted(pid, link, name, mounts)
+				err = o.consider(tree, pid, link, name, mounts)
 			}
 		}
 	}
 	return err
 }
 
-func checkDeleted(pid int, link, name string, mounts func() []*mountinfo.Info) error {
+func (o otherNames) consider(tree Tree, pid int, link, name string, mounts func() []*mountinfo.Info) error {
+	held, err := os.OpenFile(link, unix.O_PATH, 0)
+	if err != nil {
+		return nil // it has been closed, or the dump meets that failure
+	}
+	defer func() { _ = held.Close() }()
 	var file unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK|unix.STATX_BLOCKS|unix.STATX_MNT_ID, &file) != nil {
-		return nil // it has been closed
-	} else if file.Nlink == 0 && file.Blocks*512 <= ghostLimit {
+	if err := unix.Statx(int(held.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file); err != nil {
+		return nil // likewise
+	}
+	small := file.Blocks*512 <= ghostLimit
+	if file.Nlink == 0 && small {
 		return nil
 	}
 	// Shared memory and the like are on mounts of the kernel's own.
-	ordinary := slices.ContainsFunc(mounts(), func(m *mountinfo.Info) bool {
+	at := slices.IndexFunc(mounts(), func(m *mountinfo.Info) bool {
 		return uint64(m.ID) == file.Mnt_id && m.FSType != "proc" && m.FSType != "devpts"
 	})
-	path := strings.TrimSuffix(name, deletedMark)
-	switch now, _ := nameOf(link); {
-	case !ordinary || now != name || sameFile(link, procPath(pid, "root")+name):
-		return nil
-	case file.Nlink == 0:
-		return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which has over %d MiB", path, ghostLimit>>20), Remedy: "close it"}
-	case semaphoreName(pid, link) != "":
+	if now, _ := nameOf(ownLink(held)); at < 0 || now != name || sameFile(ownLink(held), procPath(pid, "root")+name) {
 		return nil
 	}
-	return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which still has another name or is in its image", path), Remedy: "close it, or remove its other names"}
+	path, mount, nameless := strings.TrimSuffix(name, deletedMark), mounts()[at], file.Nlink == 0
+	if !nameless && mount.FSType == "overlay" {
+		if nameless, err = isNameless(held); err != nil {
+			return err
+		}
+	}
+	switch {
+	case nameless && !small:
+		return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which has over %d MiB", path, ghostLimit>>20), Remedy: "close it"}
+	case file.Mode&unix.S_IFMT != unix.S_IFREG:
+	case nameless || semaphoreName(pid, link) != "":
+		return nil
+	default:
+		if found, err := o.add(tree, mount, path, file); found || err != nil {
+			return err
+		}
+	}
+	return mover.Obstacle{Reason: fmt.Sprintf("the task uses the deleted file %s, which still has another name", path), Remedy: "close it, or remove its other names"}
+}
+
+// isNameless is for a file of an overlay, where stat still counts the name that a deleted one has in the image. CRIU finds that
+// it cannot link such a file, and then takes it along as it does any deleted one.
+func isNameless(file *os.File) (bool, error) {
+	view := &hiddenView{tree: Tree{Root: os.Getpid()}}
+	names, err := view.of(os.Getpid()).File(int(file.Fd())).Names()
+	return names == 0, cmp.Or(view.err, err)
 }

@@ -36,6 +36,8 @@ func renameGhosts(tree Tree, images Images) (all []ghost, _ error) {
 				err = unix.Renameat2(unix.AT_FDCWD, image(old), unix.AT_FDCWD, image(renumbered[old]), unix.RENAME_NOREPLACE)
 			}
 			*e.RemapId, ghostOf[e.GetOrigId()] = renumbered[old], renumbered[old]
+		} else if e.GetRemapType() == remap.RemapType_LINKED { // whose link CRIU has removed again
+			return errors.New("the task uses a deleted file that still has a name, as on NFS")
 		}
 		return err
 	})

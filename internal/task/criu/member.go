@@ -101,7 +101,8 @@ func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, loc
 		return err
 	}
 	options.GhostLimit = new(uint32(ghostLimit))
-	options.FreezeCgroup = nil // since CRIU would hang as it seized a stopped process that is frozen
+	options.LinkRemap = new(true) // without which CRIU gives up on a deleted file of the image; it is left nothing to link
+	options.FreezeCgroup = nil    // since CRIU would hang as it seized a stopped process that is frozen
 	for _, mount := range options.GetExtMnt() {
 		m.external = append(m.external, mount.GetKey())
 	}
@@ -171,18 +172,22 @@ func (m *member) pause(tree *Tree) error {
 func (m *member) dump(tree Tree, images Images) error {
 	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, m.Tmpfs, images) })
 	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
-	return m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
+	names := otherNames{}
+	if err := m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
 		switch n.GetScript() {
 		case heldNotice:
 			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
 			reply.Opts.External, err = tmpfs()
-			err = cmp.Or(images.held(), err)
+			err = cmp.Or(images.held(), err, names.tell(tree, reply))
 		case dumpedNotice:
 			m.paused = true
 			err = cmp.Or(m.freezer.freeze(), m.checkOneTree(tree))
 		}
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	return names.putIn(tree, images)
 }
 
 // extendSettings adds to those of some images, and gives CRIU a directory to work in.

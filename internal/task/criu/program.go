@@ -36,6 +36,9 @@ const (
 //
 // It implements [Workload]. The supervisor collects every process that ends.
 type Program struct {
+	// Own returns a test for the paths that move with it. If it is nil, the target shares them all.
+	Own func() (func(path string) bool, error)
+
 	stdio   Stdio
 	keyring int
 	root    atomic.Int64
@@ -170,7 +173,7 @@ func (p *Program) endCRIU() {
 
 // Trees implements Workload.
 func (p *Program) Trees(context.Context, mover.Task) ([]Tree, error) {
-	return []Tree{{Root: p.Root(), keyring: p.keyring, input: p.input(), socketPath: func(f socketFile) string { return f.Path }}}, nil
+	return []Tree{{Root: p.Root(), keyring: p.keyring, input: p.input(), own: p.Own, socketPath: func(f socketFile) string { return f.Path }}}, nil
 }
 
 func (p *Program) input() string {
@@ -214,15 +217,18 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, tree Tree, images Images
 	if p.criu == nil {
 		return d, errors.New("the checkpoint was not prepared")
 	}
-	if err := p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+	names := otherNames{}
+	if err := p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) error {
 		switch n.GetScript() {
 		case heldNotice:
-			return images.held()
+			return cmp.Or(images.held(), names.tell(tree, reply))
 		case dumpedNotice:
 			return checkAllHeld()
 		}
 		return nil
 	}); err != nil {
+		return d, err
+	} else if err := names.putIn(tree, images); err != nil {
 		return d, err
 	}
 	d.Input = p.input()

@@ -34,6 +34,8 @@ type Tree struct {
 	settings Settings
 	// input is a program's Dumped.Input, which is known beforehand.
 	input string
+	// own is a program's Own.
+	own func() (func(path string) bool, error)
 	// keyring is the session keyring that a program was given.
 	keyring int
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.

@@ -181,6 +181,9 @@ func (s *supervisor) begin() error {
 		return adoptOrphans()
 	}
 	program := &program{Program: criu.NewProgram(&s.relay), supervisor: s}
+	if s.recorder != nil {
+		program.Own = s.recorder.Own
+	}
 	s.workload = s.pipeline(scratch, program)
 	if len(s.Args) == 0 {
 		return nil

@@ -67,6 +67,14 @@ func (f File) Locks() (all []Lock, _ error) {
 // Is reports whether two are the same open file.
 func (f File) Is(other File) bool { return f.address == other.address }
 
+var linkCount = memberOf("file", "f_inode.i_nlink")
+
+// Names counts those of its inode.
+func (f File) Names() (int, error) {
+	names := f.read(f.address, linkCount)
+	return int(names), f.err
+}
+
 var eventFlags = memberOf("eventfd_ctx", "flags")
 
 // IsSemaphore is for an eventfd.
