@@ -42,7 +42,7 @@ func TestStateIsCarried(t *testing.T) {
 		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
 		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
 		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
-		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client unnamed_file idle_terminal`) {
+		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {

@@ -3,6 +3,7 @@ package criu
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/criu/precopy"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 // A file that was made with O_TMPFILE may yet be given its first name. CRIU restores it as one that was deleted, which may
@@ -75,9 +77,9 @@ func (u unnamedFile) remake(tree Tree, ids map[int]int) error {
 			if err != nil {
 				return os.NewSyscallError("fcntl", err)
 			}
-			fd, err := unix.Open(ownLink(made), flags&^(unix.O_TMPFILE|unix.O_NOFOLLOW)|unix.O_CLOEXEC, 0)
+			fd, err := openAs(u[i][0].in(ids).pid, made, flags&^(unix.O_TMPFILE|unix.O_NOFOLLOW)|unix.O_CLOEXEC)
 			if err != nil {
-				return os.NewSyscallError("open", err)
+				return err
 			}
 			place, err := unix.Seek(old, 0, io.SeekCurrent)
 			_, unplaced := unix.Seek(fd, place, io.SeekStart)
@@ -85,6 +87,29 @@ func (u unnamedFile) remake(tree Tree, ids map[int]int) error {
 		})
 	}
 	return err
+}
+
+// openAs has a stopped process open a file again, if it can. Without a capability, only the opener may link it by AT_EMPTY_PATH.
+func openAs(pid int, file *os.File, flags int) (int, error) {
+	ours := -1
+	err := trace.Visit(pid, func(g trace.Guest) error {
+		return lend(g, int(file.Fd()), func(lent uint64) error {
+			var path [32]byte
+			copy(path[:], fmt.Sprint("/proc/self/fd/", lent))
+			theirs, err := g.CallWith(&path, unix.SYS_OPENAT, 0, trace.Data, uint64(flags))
+			if err != nil { // it has no /proc, or the file's mode forbids that
+				ours, err = unix.Open(ownLink(file), flags, 0)
+				return os.NewSyscallError("open", err)
+			}
+			untaken := borrow(pid, int(theirs), func(fd int) (err error) {
+				ours, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+				return err
+			})
+			_, err = g.Call(unix.SYS_CLOSE, theirs)
+			return cmp.Or(untaken, err)
+		})
+	})
+	return ours, err
 }
 
 // copyUnnamed makes the copy in the same directory, and through the tree's own mount.

@@ -4,6 +4,7 @@
 #include <asm/ldt.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/netlink.h>
 #include <poll.h>
@@ -540,6 +541,35 @@ static int ended_maker(void) {
 	return names(served, maker, 0);
 }
 
+static void drop_read_search(void) {
+	struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3};
+	struct __user_cap_data_struct sets[2];
+	syscall(SYS_capget, &header, sets);
+	sets[0].effective &= ~(1 << CAP_DAC_READ_SEARCH);
+	syscall(SYS_capset, &header, sets);
+}
+
+static void *publish(void *fd) { return linkat((long)fd, "", AT_FDCWD, "/run/named", AT_EMPTY_PATH) || unlink("/run/named") ? 0 : ""; }
+
+// unlinked returns zero on a kernel that lets no opener do that.
+static void *unlinked(void) {
+	drop_read_search();
+	return publish((void *)(long)open("/run", O_TMPFILE | O_RDWR, 0600)) ? (void *)(long)(close(3), open("/run", O_TMPFILE | O_RDWR, 0600)) : 0;
+}
+
+static int openers_link(void) {
+	void *fd = unlinked();
+	return fd && (await_move(), publish(fd));
+}
+
+static void *later(void *fd) { return await_move(), publish(fd); }
+
+static int threads_link(void) {
+	pthread_t thread;
+	void *fd = unlinked();
+	return fd && !pthread_create(&thread, 0, later, fd) && !pthread_join(thread, &fd) && fd;
+}
+
 static int unnamed_file(void) {
 	char data[9];
 	struct stat file;
@@ -557,6 +587,14 @@ static int idle_terminal(void) { // whose number the source still has as the cop
 	if (openpty(&master, &slave, 0, 0, 0)) return 0;
 	await_move();
 	return write(master, "hi\n", 3) > 0 && read(open(ptsname(master), O_RDONLY | O_NOCTTY), line, sizeof line) == 3;
+}
+
+static int accepted_name(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"}, has = {0};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(listener, (void *)&at, 9) || listen(listener, 1) || connect(client, (void *)&at, 9) || accept(listener, 0, 0) < 0) abort();
+	await_move();
+	return !getpeername(client, (void *)&has, &(socklen_t){sizeof has}) && !memcmp(&has, &at, sizeof at);
 }
 
 // The rest cannot be carried.
@@ -666,7 +704,10 @@ int main(int count, char **words) {
 	HABIT(file_event);
 	HABIT(ended_maker);
 	HABIT(unnamed_file);
+	HABIT(openers_link);
+	HABIT(threads_link);
 	HABIT(idle_terminal);
+	HABIT(accepted_name);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
