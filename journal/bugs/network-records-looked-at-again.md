@@ -10,3 +10,4 @@ A reading of the project's records listed these as possibly open.
 | message-never-arrived-under-criu | Nothing is left to examine. | The run was cut short after 12 s, when TCP could [sleep for 48 s](tcp-sleeps-after-a-long-freeze.md) after a freeze. Nothing shows a loss. |
 | datagram-leaves-a-gateway-twice | Read against the manual. | A gateway that stalls between sending a datagram and echoing it looks like one that stalled before both. So [a host must risk a repeat or a loss](short-pause-repeats-datagrams.md), and the manual promises no more. |
 | large-messages-still-pass-the-budget | Read against the manual. | Past the budget a sender is told to wait after one message, since [refusing it would lose replies](../stream-outcomes.md). Room is lent for large messages so that dead senders cannot stall live ones. |
+| flood-slows-another-tenant | Read against the manual. | The 10% is [an aim](../floods.md). What is promised is a flood's rate, and `flood-of-large-datagrams-delivers-none` measured the 50 Mbit/s. |

@@ -72,3 +72,10 @@ The second copy's rule and the transfers' have no exact test.
 
 **Cost.** On a starved host, and for 4 s after, a fault is got round more slowly. Behind a long queue, a stream that has lost several packets may wait up to 16 s for its next try.
 An overrun source's freezes are longer: up to 6 s in `busy-rack`, whose streams were already waiting for longer than that.
+
+## A paused rack under a drain (open)
+
+An independent rerun of that scenario on 32 cores had new streams wait over 6 s. At about a tenth of its size on four cores (`paused-rack-under-a-drain`) they waited 1 s at most, and only one stream broke the bound:
+a bulk sender of the paused rack took 3.2 and 4.3 s to send the 5 MB that had fallen due. With no limit on a backed-up task's timers it took 3.0 s, so that limit is not the cause. With no bulk sender in that rack, every promise held.
+
+A [hot task's storm](../one-measure-of-overload.md#a-hot-tasks-storm) was played at two thirds of its size on those cores. It stalled for 12 s even with no move, so nothing could be learnt there.

@@ -38,4 +38,17 @@ Hiding selective acknowledgements too was tried, and one run of three had a wait
 **It came back** in an independent rerun, and in three runs of three on a busy machine, with waits of 2.2 to 3.3 s. `ss` showed a sender that had measured the freeze after all, and whose agent was resending for it at a crawl.
 Only a whole kept segment, of up to 64 KiB, counted as progress, so ten packets went each half second. Now any acknowledgement counts, and doubles the next resend (`TestResendsGrowWhileTheyAreAcknowledged`).
 Four runs of six then held, three at a time on four cores at low priority. The other two had waits of 2.1 and 4.7 s, and `ss` showed no timer of over 2 s in them. A later run at normal priority waited 3.6 s, so it is **not fixed**.
-Three more runs all failed, by 2.5 to 3.2 s. Each late sender used BBR, and was resending its window with a `cwnd` of 1, one segment for each delayed acknowledgement. Prompt acknowledgements for such a peer are the next thing to try.
+Three more runs all failed, by 2.5 to 3.2 s. Each late sender used BBR, and was resending its window with a `cwnd` of 1, one segment for each delayed acknowledgement.
+
+**Prompt acknowledgements were tried, and dropped.** Linux answers 16 segments at once after a duplicate, so the moved task's agent delivered one in eight twice. In an exact test that cut the delayed
+acknowledgements from 44 of 60 to at most 3. The script was played with six moves, two or three runs at a time on four cores of a busy machine:
+
+| Who is prompted | Runs that failed | Worst wait, s |
+|---|---|---|
+| Nobody | 3 of 6 | 5.0 |
+| Peers that timed out in a long freeze | 6 of 9, on a busier machine | 5.1 |
+| All peers of a long freeze | 2 of 4 | 3.9 |
+| Any peer that is seen to crawl after a move | 4 of 6 | 3.8 |
+| The same, with the report of the duplicate hidden | 1 of 6, on a quieter machine | 2.2 |
+
+In the last two the acknowledgements were prompt, but BBR then paced the late senders at 0.1 to 0.6 Mbit/s. So a cure must spare the sender its resending: deliver all that was held, as an abort does, and not only the first segment.
