@@ -265,3 +265,9 @@ func TestAHiddenFileIsFoundThroughAnotherRegion(t *testing.T) {
 	m.commit(t)
 	p.expect("b", "drop/gone", "", "drop/kept", "one")
 }
+
+func TestADirectoryThatIsAwayForAMomentStillHasAllBelowIt(t *testing.T) {
+	if r := (region{root: root{path: t.TempDir() + "/away"}}); !r.covers(r.path + "/sub") {
+		t.Error("its subdirectory would be a region of its own, and be sent without it")
+	}
+}

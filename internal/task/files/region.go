@@ -75,8 +75,8 @@ func (r *region) covers(path string) bool {
 	}
 	outer, err := lstat(r.path)
 	inner, innerErr := lstat(path)
-	if absent(innerErr) && path != r.path { // it has just been renamed, and may be back in a moment
-		return r.covers(filepath.Dir(path))
+	if absent(err) || absent(innerErr) { // it has just been renamed, and may be back in a moment
+		return path == r.path || r.covers(filepath.Dir(path))
 	}
 	return err == nil && innerErr == nil && outer.mount == inner.mount
 }
