@@ -30,6 +30,9 @@ import (
 
 var killStride = flag.Int("kill-stride", 9, "kill CRIU at one in this many of its calls")
 
+// A test that changes its namespaces must not get the first thread, which /proc/self shows to all the others.
+func init() { runtime.LockOSThread() }
+
 // sleepers starts the program of that name, and returns its first process and all that can be seen of it.
 func sleepers(t *testing.T, flags ...string) (root int, state string) {
 	if _, err := exec.LookPath("criu"); err != nil || os.Geteuid() != 0 {
