@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/moby/sys/signal"
@@ -20,6 +21,11 @@ const stopSignalKey = "org.opencontainers.image.stopSignal"
 
 // Assess implements Assessor.
 func (c *Container) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
+	for _, m := range c.members {
+		if err := m.checkNoTerminal(); err != nil {
+			report.Obstacles = slices.Insert(report.Obstacles, 0, withRemedy(err, ""))
+		}
+	}
 	var facts transit.Facts
 	for _, m := range c.members {
 		if m.record != nil {

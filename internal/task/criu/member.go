@@ -73,11 +73,18 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 	}
 	if engine, _ := wrapper.EngineOf(m.Config, state.Bundle); engine != "" && m.record == nil {
 		return errUnwrapped
-	} else if m.Config.Process.Terminal {
+	} else if m.Config.Process.Terminal && (m.record == nil || m.record.Pod != nil) { // so nothing on the target would take it
 		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one", EvenCold: true}
 	}
 	m.Config.Root.Path = state.Rootfs
 	return cmp.Or(runc.CheckMounts(m.Config), m.findLinks(m.root), m.updateLimits(m.root, state.ID))
+}
+
+func (m *member) checkNoTerminal() error {
+	if m.Config.Process.Terminal {
+		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one"}
+	}
+	return nil
 }
 
 // stdioName is the file among the images that has a bundle's Stdio.
@@ -85,6 +92,9 @@ const stdioName = "descriptors.json"
 
 // readyDump asks runc how it would dump the container, and starts a CRIU that waits to do so. That inherits lock.
 func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, lock *os.File) error {
+	if err := m.checkNoTerminal(); err != nil {
+		return err
+	}
 	if m.dismiss(); m.record != nil {
 		if err := m.record.Withdraw(); err != nil {
 			return err

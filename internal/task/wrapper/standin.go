@@ -75,8 +75,9 @@ func (r *Record) Tell(o Order) (root int, err error) {
 	return r.Root(), nil
 }
 
-// startStandIn gives it this process's input and output. It becomes the runtime's child when this process ends.
-func (r *Record) startStandIn(config *specs.Spec) error {
+// startStandIn gives it this process's input and output, or a terminal if the runtime has a socket for one. It becomes
+// the runtime's child when this process ends.
+func (r *Record) startStandIn(config *specs.Spec, consoleSocket string) error {
 	answer, theirs, err := os.Pipe()
 	if err != nil {
 		return err
@@ -84,6 +85,14 @@ func (r *Record) startStandIn(config *specs.Spec) error {
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{Name, standInVerb, r.Dir()}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: []*os.File{theirs}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if consoleSocket != "" {
+		terminal, err := offerTerminal(consoleSocket)
+		if err != nil {
+			return fmt.Errorf("give the runtime a terminal: %w", err)
+		}
+		defer func() { _ = terminal.Close() }()
+		cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Setctty = terminal, terminal, terminal, true
 	}
 	if err := errors.Join(cmd.Start(), theirs.Close()); err != nil {
 		return err
@@ -164,7 +173,7 @@ func standIn(dir string) error {
 		return err
 	}
 	var failure string
-	root, err := r.obey(conn)
+	root, terminal, err := r.obey(conn)
 	if err != nil {
 		failure = err.Error()
 	}
@@ -176,6 +185,7 @@ func standIn(dir string) error {
 	blendIn(root)
 	code, err := awaitExit(root)
 	if err == nil {
+		terminal.drain()
 		os.Exit(code)
 	}
 	return err
@@ -234,10 +244,10 @@ func takeEmptyRoot(dir string) error {
 }
 
 // obey carries out the order, and returns the container's first process.
-func (r *Record) obey(from io.Reader) (root int, err error) {
+func (r *Record) obey(from io.Reader) (root int, terminal relay, err error) {
 	var o Order
 	if err := json.NewDecoder(from).Decode(&o); err != nil || o.Finish {
-		return 0, err
+		return 0, nil, err
 	}
 	var done atomic.Bool
 	defer done.Store(true)
@@ -248,11 +258,16 @@ func (r *Record) obey(from io.Reader) (root int, err error) {
 	}()
 	var other sync.WaitGroup // thread, which has the machine's files
 	other.Go(func() {
-		err = r.callRunc(o)
+		var config *specs.Spec
+		if config, err = r.Config(); err == nil && config.Process.Terminal {
+			terminal, err = r.callRuncWithTerminal(o)
+		} else if err == nil {
+			err = r.callRunc(o)
+		}
 		root = r.Root()
 	})
 	other.Wait()
-	return root, err
+	return root, terminal, err
 }
 
 func (r *Record) callRunc(o Order) error {

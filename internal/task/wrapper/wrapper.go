@@ -168,7 +168,7 @@ func (c call) create(r, known *Record) (err error) {
 	if err := errors.Join(bypassStandIn(config, r.Bundle), r.save(config)); err != nil {
 		return err
 	} else if r.Arrived {
-		return r.startStandIn(config)
+		return r.startStandIn(config, c.flags["console-socket"])
 	}
 	return c.become(r)
 }

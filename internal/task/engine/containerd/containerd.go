@@ -217,7 +217,7 @@ func deleteAll(ctx context.Context, n *transit.Note) error {
 		if ignoreMissing(err) != nil {
 			return err
 		}
-		return ignoreMissing(c.Delete(ctx, client.WithSnapshotCleanup))
+		return errors.Join(os.RemoveAll(terminalDir(n, c.ID())), ignoreMissing(c.Delete(ctx, client.WithSnapshotCleanup)))
 	})
 }
 
@@ -313,7 +313,7 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 				return err
 			}
 		}
-		io, err := e.newStdio(n, labels)
+		io, err := e.newStdio(ctx, n, c, labels)
 		if err != nil {
 			return err
 		}

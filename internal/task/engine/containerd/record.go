@@ -1,6 +1,7 @@
 package containerd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,9 @@ type record struct {
 	Config      *anypb.Any            `json:"config"`
 	Extensions  map[string]*anypb.Any `json:"extensions"`
 	Snapshotter string                `json:"snapshotter"`
+	// TerminalRuntime is sent in the place of Runtime for a container with a terminal. So a target of 0.5, which could
+	// not start it, fails before it is stopped.
+	TerminalRuntime string `json:"terminalRuntime,omitempty"`
 	// Image is a name, and Pinned the same with a digest. Parent is the snapshot of its layers, named by their content.
 	Image  string `json:"image"`
 	Pinned string `json:"pinned"`
@@ -81,7 +85,10 @@ func export(ctx context.Context, c *client.Client, id, token string) (r record, 
 	if err != nil {
 		return r, err
 	}
-	if r = recordOf(info); info.SnapshotKey == "" {
+	if r = recordOf(info); process.GetTerminal() {
+		r.Runtime, r.TerminalRuntime = "", r.Runtime
+	}
+	if info.SnapshotKey == "" {
 		return r, nil
 	}
 	if image, err := c.ImageService().Get(ctx, info.Image); err == nil { // or else the target must have its layers
@@ -111,7 +118,7 @@ func recordOf(info containers.Container) record {
 func (r record) info() containers.Container {
 	info := containers.Container{
 		ID: r.ID, Labels: r.Labels, Image: r.Image, Spec: r.Config, Snapshotter: r.Snapshotter,
-		Runtime: containers.RuntimeInfo{Name: r.Runtime, Options: r.Options}, Extensions: map[string]typeurl.Any{},
+		Runtime: containers.RuntimeInfo{Name: cmp.Or(r.Runtime, r.TerminalRuntime), Options: r.Options}, Extensions: map[string]typeurl.Any{},
 	}
 	for name, extension := range r.Extensions {
 		info.Extensions[name] = extension
