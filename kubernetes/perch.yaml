@@ -95,15 +95,11 @@ spec:
       !object.metadata.?annotations[?'perch.example/unprobed'].hasValue() ||
       object.status.?containerStatuses.orValue([]).exists(c, !c.?started.orValue(false)) ||
       oldObject.status.?conditions.orValue([]).exists(c, c.?reason.orValue('') == 'AsItsPod')
-  # A move ends the old containers, and its freeze fails a probe over the network. An exec probe waits instead.
-  - name: perhaps-the-moves-doing
+  - name: perhaps-the-moves-doing # which ends the old containers
     expression: >-
       ['perch.example/arrival', 'perch.example/moved-to'].exists(key, key in object.metadata.?annotations.orValue({})) ||
       object.status.?containerStatuses.orValue([]).map(c, c.state) != oldObject.status.?containerStatuses.orValue([]).map(c, c.state) ||
-      object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state) ||
-      object.status.?conditions.orValue([]).exists(c, c.type == 'ContainersReady' && c.status != 'True') &&
-      !(object.spec.containers + object.spec.?initContainers.orValue([])).exists(c, c.?readinessProbe.?exec.hasValue() &&
-      (object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([])).exists(s, s.name == c.name && !s.ready))
+      object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state)
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready
@@ -111,6 +107,7 @@ spec:
   - message: a twin is not ready while its pod is not
     expression: >-
       !('perch.example/arrival' in object.metadata.annotations) ||
+      !('perch.example/unready' in object.metadata.annotations) &&
       !oldObject.status.?conditions.orValue([]).exists(c, c.?reason.orValue('') == 'AsItsPod' && c.status != 'True')
 ---
 apiVersion: admissionregistration.k8s.io/v1
@@ -191,6 +188,29 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-names}
 spec: {policyName: perch-names, validationActions: [Deny]}
 ---
+# Between two hops the controller puts back an owner that the pod loses, since the garbage collector also removes one that has gone.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-owners}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [pods]}
+  matchConditions:
+  - {name: between-hops, expression: "oldObject.metadata.?annotations[?'perch.example/name'].hasValue() && !has(oldObject.metadata.deletionTimestamp)"}
+  - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
+  - name: no-collector # which has no fixed user name. It may edit anything and, unlike kubectl, names no field manager.
+    expression: "request.?options.?fieldManager.orValue('') != '' || !authorizer.group('*').resource('*').check('patch').allowed()"
+  validations:
+  - message: Perch is moving the pod; remove its owner once that has ended
+    reason: Forbidden
+    expression: "oldObject.metadata.?ownerReferences.orValue([]).all(was, object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == was.uid))"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-owners}
+spec: {policyName: perch-owners, validationActions: [Deny]}
+---
 # A deletion in the foreground takes the twin at once, and the pod may be in it. One with owners goes that way with them.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
@@ -241,6 +261,21 @@ webhooks:
     matchExpressions:
     - {key: perch.example/tenant, operator: Exists}
     - {key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system]}
+  sideEffects: None
+- name: owners.perch.example # A pod that has moved may still name its old record as an owner.
+  admissionReviewVersions: [v1]
+  clientConfig:
+    service: {namespace: perch-system, name: perch-webhook, path: /owners}
+  rules:
+  - {apiGroups: ["*"], apiVersions: ["*"], operations: [CREATE, UPDATE], resources: ["*"], scope: Namespaced}
+  namespaceSelector:
+    matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system, kube-system]}]
+  matchConditions:
+  - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
+  - name: gets-a-pod-as-owner
+    expression: >-
+      object.?metadata.?ownerReferences.orValue([]).exists(o, o.apiVersion == 'v1' && o.kind == 'Pod' &&
+      (oldObject == null || !oldObject.metadata.?ownerReferences.orValue([]).exists(was, was.uid == o.uid)))
   sideEffects: None
 ---
 apiVersion: v1
@@ -392,7 +427,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: perch-services}
 rules:
-- {apiGroups: [""], resources: [services, namespaces], verbs: [list, watch]}
+- {apiGroups: [""], resources: [services, namespaces, pods], verbs: [list, watch]}
 - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -407,14 +442,16 @@ metadata: {name: perch-services, namespace: perch-system}
 spec:
   selector: {matchLabels: {app: perch-services}}
   template:
-    metadata: {labels: {app: perch-services}}
+    metadata: {labels: {app: perch-services}, annotations: {perch.example/excuses-probes: "true"}}
     spec:
       serviceAccountName: perch-services
       priorityClassName: system-node-critical
       tolerations: [{operator: Exists}]
       hostNetwork: true
       hostPID: true
-      volumes: [{name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}]
+      volumes:
+      - {name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}
+      - {name: containers, hostPath: {path: /run/perch-runc, type: DirectoryOrCreate}} # which pods are frozen, and which twins deleted
       containers:
       - name: services
         image: localhost/perch:0.6
@@ -426,4 +463,4 @@ spec:
           # SYS_ADMIN finds its predecessor's programs. The last two reach the UDP sockets whose backend has left.
           capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN, SYS_PTRACE, DAC_READ_SEARCH]}
         resources: {requests: {cpu: 10m, memory: 64Mi}}
-        volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}]
+        volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}, {name: containers, mountPath: /run/perch-runc}]

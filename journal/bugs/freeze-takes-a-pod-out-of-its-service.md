@@ -6,7 +6,7 @@
 
 **Fix.** The policy `perch-readiness` admits only what a freeze cannot cause: a closed readiness gate, or a failed exec probe. An exec waits at the pod's gate, and containerd starts its timeout only after that. For other probes the earlier fix is undone.
 
-**Still open.** As in 0.5, a pod whose TCP, HTTP or gRPC readiness probe really fails stays in its Services until the move has ended (`copy-hides-a-failed-network-probe`). That takes a pod that fails just then, while this bug hit healthy ones.
+**Left over.** That hid real failures of network probes (`copy-hides-a-failed-network-probe`), until [the node answered for frozen pods](freeze-fails-a-pods-liveness-probe.md).
 
 | Rejected on paper | Why |
 |---|---|

@@ -30,4 +30,4 @@ The garbage collector also deletes a PodMove, once the pod's owners have gone. T
 
 **Tests.** Those scripts, `holds-pods-checkpoint-outlasts-its-sources-reboot`, and `surprises_test.go` of the controller.
 
-**Cost.** A lost StatefulSet's pod with a checkpoint or an emptyDir is not replaced until the operator acts. A twin that is preempted too late to cancel, or while no controller runs, still takes the pod with it, as a preemption just after the move would.
+**Cost.** A lost StatefulSet's pod with a checkpoint or an emptyDir is not replaced until the operator acts. A twin that is deleted while no controller runs needed [another fix](twin-deleted-without-a-controller-kills-its-pod.md).

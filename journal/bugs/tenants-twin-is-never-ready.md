@@ -6,11 +6,11 @@
 
 **Fix.** Such a twin may report that it has started, though it is not ready, and then gets its pod's readiness. At first it [lost its labels](moved-pod-reads-that-it-has-no-labels.md) instead. The move begins when its containers have started, and the handover waits for its probes, which then pass.
 
-**Still refused.** A network probe of startup or liveness would have kubelet end the twin, perhaps with the pod in it. Such a pod is refused at once, with the remedy.
+**Left over.** A pod with a network probe of startup or liveness was refused, until [the twin's node answered those](freeze-fails-a-pods-liveness-probe.md).
 
 | Rejected on paper | Why |
 |---|---|
 | Admit every node's address | Any proxy on any node would then cross tenants. |
 | Answer the probes on the twin's node | It needs a server for TCP, HTTP, HTTPS and gRPC that goes away exactly at the restore. It would end the refusal. |
 
-**Tests.** That script, `TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove` and `TestATwinThatItsNodeWouldKillForItsProbesIsRefused`. `tenants-pod-with-a-liveness-probe-never-moves` shows the refusal.
+**Tests.** That script, `TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove` and `TestATwinThatItsNodeWouldKillForItsProbesIsRefused`. `tenants-pod-with-a-liveness-probe-never-moves` showed the refusal.

@@ -276,7 +276,10 @@ func (m *Mover) clearEarlier(ctx context.Context, turn *turn, t mover.Task) erro
 
 // Restore implements mover.Mover.
 func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
-	return m.Inner.Restore(ctx, t, state)
+	if err := m.Inner.Restore(ctx, t, state); err != nil {
+		return err
+	}
+	return m.checkWanted(t)
 }
 
 // Resume implements mover.Mover.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"perch.example/perch/internal/task/engine/kubelet"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
@@ -17,6 +18,15 @@ func (m *Mover) quiesce(ctx context.Context, t mover.Task, n *transit.Note) erro
 	return m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, _ *turn) error {
 		return kubelet.Engine{Machine: m.Machine}.Quiesce(ctx, n)
 	})
+}
+
+// checkWanted is a pod's last check before its move commits.
+func (m *Mover) checkWanted(t mover.Task) error {
+	n, err := m.notes.Get(t.Token)
+	if n == nil || n.Engine() != transit.Kubelet {
+		return err
+	}
+	return pod.Machine.CheckWanted(n.Attached)
 }
 
 // checkMeant fails unless a pod's move is the controller's, whose request id is the twin's UID. Any other could arrive

@@ -49,7 +49,12 @@ func (s Sandboxes) CloseGate(ctx context.Context, sandbox string) error {
 	return lock.Close()
 }
 
-// OpenGate undoes that.
+// IsClosed reports whether a sandbox's gate is, and so whether its pod may be frozen.
+func (s Sandboxes) IsClosed(sandbox string) (bool, error) {
+	return s.has(sandbox, closedName)
+}
+
+// OpenGate undoes CloseGate.
 func (s Sandboxes) OpenGate(sandbox string) error { return os.RemoveAll(s.path(sandbox, closedName)) }
 
 func (s Sandboxes) lock(ctx context.Context, sandbox string, how int) (*os.File, error) {

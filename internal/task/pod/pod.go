@@ -85,7 +85,7 @@ type Sandboxes string
 // Machine has the machine's. It has no setting, since a runtime passes none to runc.
 const Machine Sandboxes = "/run/perch-runc/sandboxes"
 
-const arrivalName = "arrival"
+const arrivalName, condemnedName = "arrival", "condemned"
 
 func (s Sandboxes) path(sandbox, name string) string { return filepath.Join(string(s), sandbox, name) }
 
@@ -104,6 +104,30 @@ func (s Sandboxes) Expected(sandbox string) (*Arrival, error) {
 		return nil, err
 	}
 	return ParseArrival(string(text))
+}
+
+// Condemn notes that a twin has been deleted, unless its sandbox has gone already.
+func (s Sandboxes) Condemn(sandbox string) error {
+	if err := os.WriteFile(s.path(sandbox, condemnedName), nil, 0o600); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// CheckWanted fails for such a twin, in which a pod would be killed.
+func (s Sandboxes) CheckWanted(sandbox string) error {
+	if condemned, err := s.has(sandbox, condemnedName); !condemned || err != nil {
+		return err
+	}
+	return errors.New("its twin was deleted")
+}
+
+func (s Sandboxes) has(sandbox, name string) (bool, error) {
+	_, err := os.Stat(s.path(sandbox, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
 }
 
 // Arrived makes a sandbox an ordinary one.

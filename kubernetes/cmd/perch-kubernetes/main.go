@@ -14,6 +14,8 @@ import (
 	"github.com/go-logr/logr"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/client-go/kubernetes/scheme"
 	"k8s.io/klog/v2"
 	"sigs.k8s.io/controller-runtime/pkg/cache"
@@ -66,19 +68,19 @@ func controllerCommand() *cobra.Command {
 	f.DurationVar(&cfg.ScheduleTimeout, "schedule-timeout", 30*time.Second, "how long a twin may wait for a node")
 	f.DurationVar(&cfg.StartTimeout, "start-timeout", 10*time.Minute, "how long a twin may take to get ready")
 	keys := f.String("cluster", "/keys", "the `directory` with a scheduler's keys")
-	namespace := f.String("namespace", "perch-system", "the namespace that it runs in")
+	f.StringVar(&cfg.Home, "namespace", "perch-system", "the namespace that it runs in")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !cfg.Default.Valid() {
 			return fmt.Errorf("--default must be always, prefer or never, and is %q", cfg.Default)
 		} else if cfg.Parallel < 1 {
 			return errors.New("--parallel must be at least 1")
 		}
-		return runController(cmd.Context(), cfg, *keys, *namespace)
+		return runController(cmd.Context(), cfg, *keys)
 	}
 	return cmd
 }
 
-func runController(ctx context.Context, cfg controller.Config, keysDir, namespace string) error {
+func runController(ctx context.Context, cfg controller.Config, keysDir string) error {
 	keys, err := cluster.Load(keysDir)
 	if err != nil {
 		return err
@@ -96,7 +98,7 @@ func runController(ctx context.Context, cfg controller.Config, keysDir, namespac
 	if err != nil {
 		return err
 	}
-	certificate, err := controller.Certificate(ctx, direct, namespace)
+	certificate, err := controller.Certificate(ctx, direct, cfg.Home)
 	if err != nil {
 		return fmt.Errorf("get the webhook's certificate: %w", err)
 	}
@@ -104,7 +106,7 @@ func runController(ctx context.Context, cfg controller.Config, keysDir, namespac
 		c.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
 	}
 	mgr, err := manager.New(rest, manager.Options{
-		LeaderElection: true, LeaderElectionID: "perch-controller", LeaderElectionNamespace: namespace, LeaderElectionReleaseOnCancel: true,
+		LeaderElection: true, LeaderElectionID: "perch-controller", LeaderElectionNamespace: cfg.Home, LeaderElectionReleaseOnCancel: true,
 		LeaseDuration: new(8 * time.Second), RenewDeadline: new(6 * time.Second), RetryPeriod: new(time.Second),
 		Cache:                  cache.Options{DefaultTransform: cache.TransformStripManagedFields()},
 		WebhookServer:          webhook.NewServer(webhook.Options{TLSOpts: []func(*tls.Config){serve}}),
@@ -144,13 +146,17 @@ func servicesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		mgr, err := manager.New(rest, manager.Options{Metrics: metrics.Options{BindAddress: "0"}})
+		mgr, err := manager.New(rest, manager.Options{Metrics: metrics.Options{BindAddress: "0"}, Cache: cache.Options{
+			ByObject: map[kube.Object]cache.ByObject{&corev1.Pod{}: {Field: fields.OneTermEqualSelector("spec.nodeName", cfg.Node)}},
+		}})
 		if err != nil {
 			return err
 		}
-		if err := mgr.Add(manager.RunnableFunc(func(ctx context.Context) error {
+		translate := func(ctx context.Context) error {
 			return services.Run(ctx, mgr.GetCache(), cfg, func() { slog.Info("translating") })
-		})); err != nil {
+		}
+		follow := func(ctx context.Context) error { return services.FollowMoves(ctx, mgr.GetCache(), cfg.Cgroup) }
+		if err := errors.Join(mgr.Add(manager.RunnableFunc(translate)), mgr.Add(manager.RunnableFunc(follow))); err != nil {
 			return err
 		}
 		return mgr.Start(cmd.Context())

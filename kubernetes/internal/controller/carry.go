@@ -1,15 +1,12 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"strings"
 	"sync"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/log"
@@ -125,24 +122,7 @@ func (m *move) keepOverseeing(ctx context.Context) (stop func()) {
 
 // disturbed reports whether oversee has anything to do.
 func (m *move) disturbed() bool {
-	return !alive(m.from) || !alive(m.to) || isReady(m.from) != isReady(m.to) || !maps.Equal(m.to.Labels, withPlacement(m.from.Labels, m.to.Labels))
-}
-
-// mirroredReason is that of a twin's readiness once the controller has set it. A policy keeps kubelet from reversing that.
-const mirroredReason = "AsItsPod"
-
-// mirror keeps a twin in just the Services that the pod is in, since its own probes may pass unrun or never reach the pod.
-// Taking its labels away would do that too, but the pod may read them as soon as it arrives.
-func (m *move) mirror(ctx context.Context) error {
-	err := m.edit(ctx, m.to, func() { m.to.Labels = withPlacement(m.from.Labels, m.to.Labels) })
-	if err != nil || m.Status.Phase != api.Moving || isReady(m.from) == isReady(m.to) { // until then, ready means started
-		return err
-	}
-	before := m.to.DeepCopy()
-	m.to.Status.Conditions = append(withoutReadiness(m.to), corev1.PodCondition{
-		Type: corev1.PodReady, Status: cmp.Or(condition(m.from, corev1.PodReady).Status, corev1.ConditionFalse), Reason: mirroredReason, LastTransitionTime: metav1.Now(),
-	})
-	return m.api.Status().Patch(ctx, m.to, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
+	return !alive(m.from) || !alive(m.to) || !m.mirrored()
 }
 
 // oversee stops the copying once either pod is deleted. kubelet may take long to end a twin, and the task would die in it.

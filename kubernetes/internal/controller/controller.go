@@ -16,11 +16,13 @@ import (
 	"github.com/go-logr/logr"
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/client-go/tools/events"
 	"k8s.io/client-go/util/workqueue"
 	"sigs.k8s.io/controller-runtime/pkg/builder"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/controller"
+	"sigs.k8s.io/controller-runtime/pkg/handler"
 	"sigs.k8s.io/controller-runtime/pkg/manager"
 	"sigs.k8s.io/controller-runtime/pkg/predicate"
 	"sigs.k8s.io/controller-runtime/pkg/reconcile"
@@ -56,6 +58,8 @@ type Config struct {
 	Default api.Policy
 	// RuntimeClass is the one that calls perch-runc. Empty means that the default runtime does.
 	RuntimeClass string
+	// Home is the namespace that Perch's own pods run in.
+	Home string
 	// Parallel is how many pods may leave one node at once. Their twins all start together.
 	Parallel int
 	// ScheduleTimeout is how long a twin may wait for a node, and StartTimeout until it is ready.
@@ -85,17 +89,28 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 	}
 	mgr.GetWebhookServer().Register("/evict", serve(c.evict))
 	mgr.GetWebhookServer().Register("/tenant", serve(c.giveTenant))
+	mgr.GetWebhookServer().Register("/owners", serve(c.renewOwners))
 	retry := workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](10*time.Millisecond, 2*time.Second)
 	brief := func(r *reconcile.Request) logr.Logger {
 		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
 	}
 	return errors.Join(
 		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}, builder.MatchEveryOwner).
+			Watches(&corev1.Pod{}, handler.EnqueueRequestsFromMapFunc(c.moveOf)).
 			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief, UsePriorityQueue: new(false)}).Complete(c),
 		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
 			Complete(reconcile.Func(c.endLingering)),
 		mgr.Add(manager.RunnableFunc(c.followStore)),
 	)
+}
+
+// moveOf returns the move whose twin must follow a pod's changes, if there is one.
+func (c *Controller) moveOf(ctx context.Context, p kube.Object) []reconcile.Request {
+	key := kube.ObjectKey{Namespace: p.GetNamespace(), Name: cmp.Or(p.GetAnnotations()[api.NameKey], p.GetName())}
+	if apierrors.IsNotFound(c.cache.Get(ctx, key, new(api.PodMove))) {
+		return nil
+	}
+	return []reconcile.Request{{NamespacedName: key}}
 }
 
 // serve keeps no connection open, since the API server would go on using it while a drain evicts this replica.

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -42,10 +41,16 @@ func (m *move) showHold(ctx context.Context) error {
 	})
 }
 
-// held reports whether the API server has heard of the hold, by trying to break it.
+// held reports whether the API server has heard of the hold, by trying to break it. It gives only its first objection,
+// so the trial is like the twin, which the cluster's other rules have admitted.
 func (m *move) held(ctx context.Context) bool {
-	probe := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: m.Namespace, Name: m.Name}, Spec: m.to.Spec}
-	err := m.api.Create(ctx, probe.DeepCopy(), kube.DryRunAll)
+	twin := m.to.DeepCopy()
+	trial := &corev1.Pod{Spec: twin.Spec, ObjectMeta: metav1.ObjectMeta{
+		Namespace: m.Namespace, Name: m.Name, GenerateName: twin.GenerateName, Labels: twin.Labels, Annotations: twin.Annotations, OwnerReferences: twin.OwnerReferences,
+	}}
+	trial.Spec.NodeName, trial.Spec.EphemeralContainers = "", nil
+	delete(trial.Annotations, pod.ArrivalKey)
+	err := m.api.Create(ctx, trial, kube.DryRunAll)
 	return err != nil && strings.Contains(err.Error(), heldMessage)
 }
 
@@ -61,7 +66,9 @@ func (m *move) release(ctx context.Context) error {
 		return nil
 	}
 	if m.from.Annotations[releasedKey] == "" {
-		if m.awaitsProbes() {
+		if err := m.mirror(ctx); err != nil {
+			return err
+		} else if m.awaitsProbes() || m.awaitsFailure() {
 			m.again = poll
 			return nil
 		} else if !m.held(ctx) {
@@ -72,9 +79,9 @@ func (m *move) release(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.edit(ctx, m.from, func() {
+	if err := m.unlabel(ctx, m.from, func() {
 		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
-		m.from.Labels, m.from.OwnerReferences, m.from.Finalizers = nil, m.owner(), nil
+		m.from.OwnerReferences, m.from.Finalizers = m.owner(), nil
 		if hasToken(m.from) && alive(m.from) { // or it takes no new finalizer
 			m.from.Finalizers = []string{tokenFinalizer}
 		}
@@ -112,12 +119,16 @@ func (m *move) owner() []metav1.OwnerReference {
 	return []metav1.OwnerReference{*owner}
 }
 
-// inherit saves what the old pod is about to lose. Its labels and annotations may have changed since the twin was made.
+// inherit saves what the old pod is about to lose. Its record may have changed since the twin was made.
 func (m *move) inherit(ctx context.Context) error {
 	if err := m.edit(ctx, m.to, func() {
-		m.to.Labels = withPlacement(m.from.Labels, m.to.Labels)
 		m.to.OwnerReferences = withParents(m.to.OwnerReferences, m.from)
-		maps.Copy(m.to.Annotations, inheritedAnnotations(m.from))
+		inheritAnnotations(m.to, m.from)
+		if m.Status.KeepsName { // so it may stay long in a record that is not its last
+			for _, f := range m.from.Finalizers {
+				controllerutil.AddFinalizer(m.to, f)
+			}
+		}
 		m.to.Spec.ActiveDeadlineSeconds = deadlineLeft(m.from, m.to)
 	}); err != nil || m.Between() {
 		return err
@@ -127,18 +138,22 @@ func (m *move) inherit(ctx context.Context) error {
 	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(owners) }); err != nil {
 		return err
 	}
-	m.Status.Owners, m.Status.Finalizers = owners, m.from.Finalizers
+	if m.Status.Owners = owners; !m.Status.KeepsName { // a Job takes its finalizer off a record that it does not own
+		m.Status.Finalizers = m.from.Finalizers
+	}
 	return m.api.Status().Update(ctx, m.PodMove)
 }
 
 func (m *move) adopt(ctx context.Context) error {
 	last := !m.Status.KeepsName || m.Between()
 	if alive(m.to) {
-		if err := m.edit(ctx, m.to, func() {
-			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey} {
+		if err := m.openArrivalGate(ctx); err != nil {
+			return err
+		} else if err := m.edit(ctx, m.to, func() {
+			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey, unreadyKey, inheritedKey} {
 				delete(m.to.Annotations, key)
 			}
-			if last {
+			if noteUID(m.to, m.Status.From.UID); last {
 				m.giveBack(m.to)
 			}
 		}); err != nil {

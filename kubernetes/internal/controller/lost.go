@@ -81,7 +81,7 @@ func (m *move) keepFiles(ctx context.Context) error {
 		return nil
 	}
 	if m.wasCopied() && !m.Status.KeepsName { // its owner can replace it all the same
-		if err := m.edit(ctx, m.from, func() { m.from.Labels, m.from.OwnerReferences = nil, withoutControl(m.from.OwnerReferences) }); err != nil {
+		if err := m.unlabel(ctx, m.from, func() { m.from.OwnerReferences = withoutControl(m.from.OwnerReferences) }); err != nil {
 			return err
 		}
 	}

@@ -147,6 +147,15 @@ func (c *Controller) edit(ctx context.Context, o kube.Object, change func()) err
 	return c.api.Patch(ctx, o, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
 }
 
+// editStatus is edit for a pod's status.
+func (c *Controller) editStatus(ctx context.Context, p *corev1.Pod, change func(*corev1.PodStatus)) error {
+	before := p.DeepCopy()
+	if change(&p.Status); equality.Semantic.DeepEqual(before, p) {
+		return nil
+	}
+	return c.api.Status().Patch(ctx, p, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
+}
+
 // remove deletes an object, and no later one with its name.
 func (c *Controller) remove(ctx context.Context, o kube.Object, options ...kube.DeleteOption) error {
 	return kube.IgnoreNotFound(c.api.Delete(ctx, o, append(options, kube.Preconditions{UID: new(o.GetUID())})...))
@@ -257,16 +266,6 @@ func (m *move) undo(ctx context.Context) error {
 		m.try(m.Status.Message)
 	}
 	return nil
-}
-
-// discard takes a pod out of its Services, where it would count against the other's address, and then deletes it.
-func (m *move) discard(ctx context.Context, p *corev1.Pod, options ...kube.DeleteOption) error {
-	if p == nil {
-		return nil
-	} else if err := m.edit(ctx, p, func() { p.Labels = nil }); err != nil || !alive(p) {
-		return kube.IgnoreNotFound(err)
-	}
-	return m.remove(ctx, p, options...)
 }
 
 // abandon ends both pods as a deletion would, and then the task, which may by now be neither's.

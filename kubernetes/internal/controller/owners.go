@@ -83,6 +83,8 @@ func (m *move) asOwned(p *corev1.Pod) *corev1.Pod {
 func (m *move) obeyOwners(ctx context.Context) error {
 	if !m.Between() || !alive(m.from) || finished(m.from) || m.from.Annotations[releasedKey] != "" {
 		return nil
+	} else if err := m.saveNewOwners(ctx); err != nil {
+		return err
 	}
 	// Someone may delete a PodMove to cancel it, and the garbage collector does once the owners have gone. With only
 	// those owners left, the pod is collected in just the second case. A PodMove has no parents, so it would keep a pod
@@ -103,6 +105,22 @@ func (m *move) obeyOwners(ctx context.Context) error {
 		return err
 	}
 	return m.readPods(ctx, m.api)
+}
+
+// saveNewOwners notes those that a pod has got between hops.
+func (m *move) saveNewOwners(ctx context.Context) error {
+	saved := &metav1.ObjectMeta{OwnerReferences: append(m.owner(), m.Status.Owners...)}
+	added := slices.DeleteFunc(withoutParents(m.from.OwnerReferences), func(r metav1.OwnerReference) bool { return isOwnedBy(saved, r.UID) })
+	if len(added) == 0 {
+		return nil
+	}
+	status := m.DeepCopy().Status // which the edit reads anew
+	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(append(m.owners(), added...)) }); err != nil {
+		return err
+	}
+	m.Status = status
+	m.Status.Owners = append(m.Status.Owners, added...)
+	return m.api.Status().Update(ctx, m.PodMove)
 }
 
 // statefulSet returns the one that controls the pod, or nil.

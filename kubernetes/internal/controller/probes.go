@@ -7,14 +7,33 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/task/pod"
 )
 
-// A twin's network probes go to the running pod, from another node and so as a task of the default tenant. This file is
-// for the pods that admit no such task.
+// A twin's probes pass unrun. But where perch-services is of 0.5, those over the network go to the running pod, from
+// another node and so as a task of the default tenant. Most of this file is for the pods that admit no such task.
+
+// excusesKey marks a pod of perch-services that passes such probes.
+const excusesKey = "perch.example/excuses-probes"
+
+func (c *Controller) allNodesExcuse(ctx context.Context) (bool, error) {
+	var pods corev1.PodList
+	err := c.cache.List(ctx, &pods, kube.InNamespace(c.Home), kube.MatchingLabels{"app": "perch-services"}, kube.UnsafeDisableDeepCopy)
+	return len(pods.Items) > 0 && !slices.ContainsFunc(pods.Items, func(p corev1.Pod) bool { return p.Annotations[excusesKey] == "" }), err
+}
+
+// awaitsFailure reports whether a pod has arrived with a failed readiness probe, which its new kubelet has had no time
+// to find. That would report it ready.
+func (m *move) awaitsFailure() bool {
+	return condition(m.from, corev1.ContainersReady).Status == corev1.ConditionFalse && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+		p := c.ReadinessProbe
+		return p != nil && time.Since(m.Status.Since.Time) < time.Duration(1+max(p.PeriodSeconds, p.TimeoutSeconds)*(p.FailureThreshold+1))*time.Second
+	})
+}
 
 // unprobedKey marks a twin that may report that it has started, though it is not ready. It then gets its pod's readiness.
 const unprobedKey = "perch.example/unprobed"
@@ -39,6 +58,9 @@ func (c *Controller) refusesProbes(ctx context.Context, p *corev1.Pod, probed fu
 	if tenant == addr.DefaultTenant {
 		return false, err
 	}
+	if excused, err := c.allNodesExcuse(ctx); excused || err != nil {
+		return false, err
+	}
 	peerings, _, err := c.store.ListPeerings(ctx)
 	return !slices.Contains(peerings, client.Peering{A: tenant}) && !slices.Contains(peerings, client.Peering{B: tenant}), err
 }
@@ -49,7 +71,7 @@ func (c *Controller) obstacleInProbes(ctx context.Context, p *corev1.Pod) (strin
 	if refuses, err := c.refusesProbes(ctx, p, fatal); !refuses || err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("no other node may probe its startup or liveness; run `perch tenant peer %s default`, or use exec probes", p.Annotations[pod.TenantKey]), nil
+	return fmt.Sprintf("no other node may probe its startup or liveness; finish upgrading perch-services, run `perch tenant peer %s default`, or use exec probes", p.Annotations[pod.TenantKey]), nil
 }
 
 // excuseProbes marks a twin that cannot get ready.

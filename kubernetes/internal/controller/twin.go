@@ -42,6 +42,8 @@ func (m *move) place(ctx context.Context) error {
 		m.giveUp(difference(m.from, m.to))
 	case hasStarted(m.to):
 		m.enter(api.Moving, "")
+	case !isReady(m.from) && !gated(m.to) && m.to.Spec.NodeName != "": // so it may never report that it has started
+		m.remake()
 	default:
 		return m.awaitTwin(ctx)
 	}
@@ -88,22 +90,12 @@ func (m *move) awaitTwin(ctx context.Context) error {
 		m.giveUp(waits)
 		return nil
 	}
-	if patient && m.statefulSet() != nil {
-		return m.standIn(ctx)
-	} else if err := m.excuseProbes(ctx); err != nil {
+	if err := m.mirror(ctx); err != nil {
 		return err
+	} else if patient && m.statefulSet() != nil {
+		return m.standIn(ctx)
 	}
-	// Whoever opened the pod's readiness gates would wait to see the twin's address, which shows only once it is ready.
-	before := m.to.DeepCopy()
-	for _, gate := range m.to.Spec.ReadinessGates {
-		if open := condition(m.from, gate.ConditionType); open.Type != "" && condition(m.to, gate.ConditionType).Type == "" {
-			m.to.Status.Conditions = append(m.to.Status.Conditions, open)
-		}
-	}
-	if len(before.Status.Conditions) == len(m.to.Status.Conditions) {
-		return nil
-	}
-	return m.api.Status().Patch(ctx, m.to, kube.StrategicMergeFrom(before))
+	return m.excuseProbes(ctx)
 }
 
 // standIn shows a StatefulSet whether its pod is ready, on the twin that has the pod's name and no node yet.
@@ -161,13 +153,20 @@ func twinName(p *corev1.Pod) string {
 	return prefix[:min(len(prefix), maxLabel-random)] + rand.String(random)
 }
 
-func inheritedAnnotations(p *corev1.Pod) map[string]string {
-	all := map[string]string{}
-	maps.Copy(all, p.Annotations)
-	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey, api.NameKey} {
+// inheritedKey lists the annotations that a twin has from its pod. Its others are from admission or the scheduler.
+const inheritedKey = "perch.example/inherited"
+
+// inheritAnnotations replaces those with the ones that the pod has now.
+func inheritAnnotations(twin, p *corev1.Pod) {
+	for key := range strings.FieldsSeq(twin.Annotations[inheritedKey]) {
+		delete(twin.Annotations, key)
+	}
+	all := maps.Clone(p.Annotations)
+	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey, api.NameKey, inheritedKey, unreadyKey} {
 		delete(all, key)
 	}
-	return all
+	maps.Copy(twin.Annotations, all)
+	twin.Annotations[inheritedKey] = strings.Join(slices.Sorted(maps.Keys(all)), " ")
 }
 
 // placementKeys are the labels that the API server copies from a pod's node.
@@ -187,11 +186,17 @@ func withPlacement(labels, placed map[string]string) map[string]string {
 // twinOf returns a twin with no name or owner. It has the pod's labels, so that the scheduler judges it as it would the pod.
 func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
 	twin := &corev1.Pod{Spec: *p.Spec.DeepCopy(), ObjectMeta: metav1.ObjectMeta{
-		Namespace: p.Namespace, GenerateName: p.GenerateName, Labels: maps.Clone(p.Labels), Annotations: inheritedAnnotations(p),
+		Namespace: p.Namespace, GenerateName: p.GenerateName, Labels: maps.Clone(p.Labels), Annotations: map[string]string{},
 	}}
+	inheritAnnotations(twin, p)
 	arrival, err := json.Marshal(arrivalOf(p, id))
 	twin.Annotations[pod.ArrivalKey], twin.Annotations[api.FromKey] = string(arrival), p.Spec.NodeName
 	twin.Annotations[digestKey] = digest(p)
+	twin.Spec.ReadinessGates = slices.DeleteFunc(twin.Spec.ReadinessGates, isArrivalGate)
+	if !isReady(p) {
+		twin.Spec.ReadinessGates = append(twin.Spec.ReadinessGates, corev1.PodReadinessGate{ConditionType: arrivalGate})
+		twin.Annotations[unprobedKey] = "true"
+	}
 	twin.Spec.NodeName, twin.Spec.EphemeralContainers = "", nil
 	if !strings.Contains(p.Name, ".") { // which that field cannot have
 		twin.Spec.Hostname = cmp.Or(p.Spec.Hostname, strings.TrimRight(p.Name[:min(len(p.Name), maxLabel)], "-"))

@@ -290,7 +290,7 @@ func (w *world) hasOrdinaryPod() corev1.Pod {
 		w.Fatalf("the pods are %+v, and the move %+v", pods, w.move().Status)
 	}
 	for key := range pods[0].Annotations {
-		if strings.HasPrefix(key, "perch.example/") && key != api.FromKey && key != api.PolicyKey && key != pod.TenantKey {
+		if strings.HasPrefix(key, "perch.example/") && key != api.FromKey && key != api.PolicyKey && key != pod.TenantKey && key != uidsKey {
 			w.Errorf("the pod keeps the annotation %s", key)
 		}
 	}

@@ -29,6 +29,18 @@ func endpointOf(a netip.AddrPort, protocol uint32, extra uint64) endpoint {
 	return endpoint{a.Addr().As16(), uint32(port), protocol, extra}
 }
 
+func (e endpoint) addrPort() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16(e.IP), binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, uint16(e.Port))))
+}
+
+// A pairing is one backend of a frontend.
+type pairing struct {
+	from    frontend
+	backend netip.AddrPort
+}
+
+func (p pairing) key() endpoint { return endpointOf(p.backend, p.from.protocol, uint64(p.from.mark())) }
+
 type service struct{ Slots, Mark uint32 }
 
 // mark returns a frontend's SO_MARK, which every node agrees on.
@@ -46,6 +58,7 @@ const (
 type kernel struct {
 	services *ebpf.Map // by frontend
 	backends *ebpf.Map // by frontend and a number below its service's Slots
+	offered  *ebpf.Map // those same backends, by their frontend's mark
 	// These two give the frontend that a backend must seem to be. The first is by a socket's cookie, and is lost when that
 	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
 	bySocket, byMark *ebpf.Map
@@ -54,20 +67,26 @@ type kernel struct {
 
 	applied       table
 	appliedAffine map[frontend]bool
+	listed        listing
 	departed      departures
 }
 
+func newMap(name string, kind ebpf.MapType, value any, entries, flags uint32) (*ebpf.Map, error) {
+	return ebpf.NewMap(&ebpf.MapSpec{Name: name, Type: kind, KeySize: endpointSize, ValueSize: uint32(binary.Size(value)), MaxEntries: entries, Flags: flags})
+}
+
 func newKernel() (*kernel, error) {
-	var failed error
+	byMark, failed := newMap(listingName, ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC)
 	create := func(kind ebpf.MapType, value any, entries, flags uint32) *ebpf.Map {
-		m, err := ebpf.NewMap(&ebpf.MapSpec{Name: programName, Type: kind, KeySize: endpointSize, ValueSize: uint32(binary.Size(value)), MaxEntries: entries, Flags: flags})
+		m, err := newMap(programName, kind, value, entries, flags)
 		failed = errors.Join(failed, err)
 		return m
 	}
 	return &kernel{
 		services: create(ebpf.Hash, service{}, maxEntries, unix.BPF_F_NO_PREALLOC),
 		backends: create(ebpf.Hash, endpoint{}, maxSlots, unix.BPF_F_NO_PREALLOC),
-		byMark:   create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		byMark:   byMark,
+		offered:  create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
 		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
 		affine:   create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
 		byPod:    create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
@@ -76,7 +95,7 @@ func newKernel() (*kernel, error) {
 }
 
 func (k *kernel) close() {
-	for _, m := range []*ebpf.Map{k.services, k.backends, k.bySocket, k.byMark, k.affine, k.byPod} {
+	for _, m := range []*ebpf.Map{k.services, k.backends, k.offered, k.bySocket, k.byMark, k.affine, k.byPod} {
 		_ = m.Close() // attached programs keep it
 	}
 }
@@ -105,8 +124,8 @@ func (k *kernel) apply(t table) (err error) {
 		}
 		self := endpointOf(f.AddrPort, f.protocol, 0)
 		for _, b := range backends {
-			err = errors.Join(err, k.byMark.Put(endpointOf(b, f.protocol, uint64(f.mark())), self))
-			delete(k.departed, departure{f, b})
+			err = errors.Join(err, k.offered.Put(pairing{f, b}.key(), uint32(0)))
+			delete(k.departed, pairing{f, b})
 		}
 		slots := f.slots(backends)
 		for i, b := range slots {
@@ -134,9 +153,8 @@ func (k *kernel) trim(f frontend, old, now []netip.AddrPort) {
 		if _, stays := slices.BinarySearchFunc(now, b, netip.AddrPort.Compare); stays {
 			continue
 		}
-		if _ = k.byMark.Delete(endpointOf(b, f.protocol, uint64(f.mark()))); f.protocol == unix.IPPROTO_UDP {
-			k.departed[departure{f, b}] = searches
-		}
+		_ = k.offered.Delete(pairing{f, b}.key())
+		k.departed.add(pairing{f, b})
 	}
 }
 
@@ -170,7 +188,7 @@ func (k *kernel) attach(root string) error {
 	if err != nil {
 		return err
 	}
-	return replace(root, func(cgroup int, hook ebpf.AttachType) error {
+	return replace(root, k.succeed, func(cgroup int, hook ebpf.AttachType) error {
 		p, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: programName, Type: ebpf.CGroupSockAddr, AttachType: hook, Instructions: k.program(hook, node)})
 		if err != nil {
 			return fmt.Errorf("load the program for %v, which needs Linux 6.1: %w", hook, err)
@@ -181,11 +199,11 @@ func (k *kernel) attach(root string) error {
 
 // Remove ends the translation on this node.
 func Remove(root string) error {
-	return errors.Join(replace(root, func(int, ebpf.AttachType) error { return nil }), keepApart(false))
+	return errors.Join(replace(root, func(*ebpf.ProgramInfo) error { return nil }, func(int, ebpf.AttachType) error { return nil }), keepApart(false))
 }
 
-// replace calls attach for each hook, and then detaches the programs of ours that it had before.
-func replace(root string, attach func(cgroup int, hook ebpf.AttachType) error) error {
+// replace calls attach for each hook, and then reads and detaches the programs of ours that it had before.
+func replace(root string, read func(*ebpf.ProgramInfo) error, attach func(cgroup int, hook ebpf.AttachType) error) error {
 	dir, err := openCgroup(root)
 	if err != nil {
 		return err
@@ -200,7 +218,7 @@ func replace(root string, attach func(cgroup int, hook ebpf.AttachType) error) e
 			return err
 		}
 		for _, old := range before.Programs {
-			if err := detachOurs(cgroup, hook, old.ID); err != nil {
+			if err := detachOurs(cgroup, hook, old.ID, read); err != nil {
 				return err
 			}
 		}
@@ -208,13 +226,15 @@ func replace(root string, attach func(cgroup int, hook ebpf.AttachType) error) e
 	return nil
 }
 
-func detachOurs(cgroup int, hook ebpf.AttachType, id ebpf.ProgramID) error {
+func detachOurs(cgroup int, hook ebpf.AttachType, id ebpf.ProgramID, read func(*ebpf.ProgramInfo) error) error {
 	p, err := ebpf.NewProgramFromID(id)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = p.Close() }()
 	if info, err := p.Info(); err != nil || info.Name != programName {
+		return err
+	} else if err := read(info); err != nil {
 		return err
 	}
 	return link.RawDetachProgram(link.RawDetachProgramOptions{Target: cgroup, Program: p, Attach: hook})

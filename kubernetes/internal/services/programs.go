@@ -79,7 +79,7 @@ func (k *kernel) toBackend(node uint64, pick code) code {
 		},
 		unlessAffine("pick"), ask(asm.FnGetNetnsCookie), onMap(asm.FnMapLookupElem, k.byPod, named),
 		code{asm.JEq.Imm(asm.R0, 0, "pick")}, copyWords(asm.RFP, chosen, asm.R0, 0, extraAt),
-		code{asm.Mov.Reg(asm.R0, mark)}, onMap(asm.FnMapLookupElem, k.byMark, chosen), // which has it until it leaves
+		code{asm.Mov.Reg(asm.R0, mark)}, onMap(asm.FnMapLookupElem, k.offered, chosen),
 		code{asm.JNE.Imm(asm.R0, 0, "rewrite")},
 
 		label("pick", pick), code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),

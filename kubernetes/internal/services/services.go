@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -49,6 +50,7 @@ type table map[frontend][]netip.AddrPort
 var protocols = map[corev1.Protocol]uint32{corev1.ProtocolTCP: unix.IPPROTO_TCP, corev1.ProtocolUDP: unix.IPPROTO_UDP}
 
 // Run keeps the kernel's table up to date until ctx ends. The last one stays in force until the next Run, or Remove.
+// The cache has only this node's pods.
 func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error {
 	changed := make(chan struct{}, 1)
 	poke := func(any) {
@@ -57,7 +59,7 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		default:
 		}
 	}
-	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}, &corev1.Namespace{}} {
+	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}, &corev1.Namespace{}, &corev1.Pod{}} {
 		informer, err := from.GetInformer(ctx, kind)
 		if err != nil {
 			return err
@@ -83,7 +85,7 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 			return err
 		} else if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
 			return err
-		} else if err := errors.Join(k.setAffine(affine(services.Items)), k.apply(cfg.tableOf(services.Items, endpoints.Items))); err != nil {
+		} else if err := errors.Join(k.list(listingOf(services.Items, endpoints.Items)), k.setAffine(affine(services.Items)), k.apply(cfg.tableOf(services.Items, endpoints.Items))); err != nil {
 			return err
 		}
 		if first || cfg.apart != was {
@@ -120,20 +122,52 @@ func (k *kernel) awaitChange(ctx context.Context, changed <-chan struct{}, tick 
 	}
 }
 
-func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointSlice) table {
-	byService := map[types.NamespacedName][]discoveryv1.EndpointSlice{}
+func byService(all []discoveryv1.EndpointSlice) map[types.NamespacedName][]discoveryv1.EndpointSlice {
+	sorted := map[types.NamespacedName][]discoveryv1.EndpointSlice{}
 	for _, s := range all {
 		if key := (types.NamespacedName{Namespace: s.Namespace, Name: s.Labels[discoveryv1.LabelServiceName]}); s.AddressType == discoveryv1.AddressTypeIPv6 {
-			byService[key] = append(byService[key], s)
+			sorted[key] = append(sorted[key], s)
 		}
 	}
-	t := table{}
-	for _, s := range services {
+	return sorted
+}
+
+// frontends yields those of a Service that can be translated, with their ports' names.
+func frontends(s *corev1.Service) iter.Seq2[frontend, string] {
+	return func(yield func(frontend, string) bool) {
 		for _, text := range s.Spec.ClusterIPs {
-			// Affinity is state that a node would hold.
-			if ip, _ := netip.ParseAddr(text); ip.Is6() && (cfg.apart || s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP) {
-				cfg.addPorts(t, ip, &s, byService[kube.ObjectKeyFromObject(&s)])
+			ip, _ := netip.ParseAddr(text)
+			for _, port := range s.Spec.Ports {
+				if protocol, known := protocols[port.Protocol]; known && ip.Is6() && !yield(frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocol}, port.Name) {
+					return
+				}
 			}
+		}
+	}
+}
+
+// listed yields the backends of a port, in whatever state.
+func listed(port string, endpoints []discoveryv1.EndpointSlice) iter.Seq2[netip.AddrPort, discoveryv1.Endpoint] {
+	return func(yield func(netip.AddrPort, discoveryv1.Endpoint) bool) {
+		for _, s := range endpoints {
+			at := slices.IndexFunc(s.Ports, func(p discoveryv1.EndpointPort) bool { return p.Port != nil && *cmp.Or(p.Name, new("")) == port })
+			for _, e := range s.Endpoints {
+				if at < 0 || len(e.Addresses) == 0 {
+					continue
+				}
+				if ip, err := netip.ParseAddr(e.Addresses[0]); err == nil && !yield(netip.AddrPortFrom(ip, uint16(*s.Ports[at].Port)), e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointSlice) table {
+	t, endpoints := table{}, byService(all)
+	for _, s := range services {
+		if cfg.apart || s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP { // Affinity is state that a node would hold.
+			cfg.addPorts(t, &s, endpoints[kube.ObjectKeyFromObject(&s)])
 		}
 	}
 	return t
@@ -143,29 +177,27 @@ func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointS
 func affine(services []corev1.Service) map[frontend]bool {
 	all := map[frontend]bool{}
 	for _, s := range services {
-		for _, text := range s.Spec.ClusterIPs {
-			if ip, _ := netip.ParseAddr(text); ip.Is6() && s.Spec.SessionAffinity == corev1.ServiceAffinityClientIP {
-				for _, port := range s.Spec.Ports {
-					all[frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocols[port.Protocol]}] = true
-				}
+		if s.Spec.SessionAffinity == corev1.ServiceAffinityClientIP {
+			for f := range frontends(&s) {
+				all[f] = true
 			}
 		}
 	}
 	return all
 }
 
-func (cfg Config) addPorts(t table, ip netip.Addr, s *corev1.Service, endpoints []discoveryv1.EndpointSlice) {
+func (cfg Config) addPorts(t table, s *corev1.Service, endpoints []discoveryv1.EndpointSlice) {
 	unreachable := func(b netip.AddrPort) bool {
 		return !addr.Prefix().Contains(b.Addr()) && !slices.ContainsFunc(cfg.Outside, func(p netip.Prefix) bool { return p.Contains(b.Addr()) })
 	}
 	local := s.Spec.InternalTrafficPolicy != nil && *s.Spec.InternalTrafficPolicy == corev1.ServiceInternalTrafficPolicyLocal
-	for _, port := range s.Spec.Ports {
-		backends := cfg.backends(port.Name, local, endpoints)
+	for f, port := range frontends(s) {
+		backends := cfg.backends(port, local, endpoints)
 		if cfg.apart && slices.ContainsFunc(backends, func(b netip.AddrPort) bool { return addr.Prefix().Contains(b.Addr()) }) {
 			backends = slices.DeleteFunc(backends, unreachable)
 		}
-		if protocol, known := protocols[port.Protocol]; known && !slices.ContainsFunc(backends, unreachable) {
-			t[frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocol}] = backends
+		if !slices.ContainsFunc(backends, unreachable) {
+			t[f] = backends
 		}
 	}
 }
@@ -173,20 +205,13 @@ func (cfg Config) addPorts(t table, ip netip.Addr, s *corev1.Service, endpoints 
 // backends returns those that are ready or, as kube-proxy does if there are none, those that still serve as they end.
 func (cfg Config) backends(port string, local bool, endpoints []discoveryv1.EndpointSlice) []netip.AddrPort {
 	var ready, ending []netip.AddrPort
-	for _, s := range endpoints {
-		at := slices.IndexFunc(s.Ports, func(p discoveryv1.EndpointPort) bool { return p.Port != nil && *cmp.Or(p.Name, new("")) == port })
-		for _, e := range s.Endpoints {
-			if at < 0 || len(e.Addresses) == 0 || local && *cmp.Or(e.NodeName, new("")) != cfg.Node {
-				continue
-			}
-			ip, err := netip.ParseAddr(e.Addresses[0])
-			switch backend, is := netip.AddrPortFrom(ip, uint16(*s.Ports[at].Port)), e.Conditions; {
-			case err != nil:
-			case *cmp.Or(is.Ready, new(true)):
-				ready = append(ready, backend)
-			case *cmp.Or(is.Serving, new(true)) && *cmp.Or(is.Terminating, new(false)):
-				ending = append(ending, backend)
-			}
+	for backend, e := range listed(port, endpoints) {
+		switch is := e.Conditions; {
+		case local && *cmp.Or(e.NodeName, new("")) != cfg.Node:
+		case *cmp.Or(is.Ready, new(true)):
+			ready = append(ready, backend)
+		case *cmp.Or(is.Serving, new(true)) && *cmp.Or(is.Terminating, new(false)):
+			ending = append(ending, backend)
 		}
 	}
 	if len(ready) == 0 {

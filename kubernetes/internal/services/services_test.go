@@ -107,6 +107,7 @@ func TestASocketSeesOnlyTheService(t *testing.T) {
 	start := func() *kernel {
 		k, attached := must(newKernel()), make(chan error)
 		must(0, k.apply(table{{one, unix.IPPROTO_TCP}: {backend}, {one, unix.IPPROTO_UDP}: {backend}, {two, unix.IPPROTO_UDP}: {backend}, {empty, unix.IPPROTO_TCP}: nil}))
+		must(0, k.list(listing{{frontend{one, unix.IPPROTO_TCP}, backend}: true, {frontend{one, unix.IPPROTO_UDP}, backend}: true, {frontend{two, unix.IPPROTO_UDP}, backend}: true}))
 		go func() { attached <- k.attach(cgroup) }()
 		return must(k, <-attached)
 	}

@@ -54,24 +54,27 @@ func (f frontend) slots(backends []netip.AddrPort) []netip.AddrPort {
 // that were between two nodes.
 const searches, searchEvery = 15, 2 * time.Second
 
-// A departure is a backend that has left a frontend.
-type departure struct {
-	from    frontend
-	backend netip.AddrPort
+// departures has the searches that are left for each backend that has left its frontend.
+type departures map[pairing]int
+
+// maxDepartures bounds those that are kept for Services that have gone, and may be installed again.
+const maxDepartures = 1 << 16
+
+func (all departures) add(p pairing) {
+	if p.from.protocol == unix.IPPROTO_UDP {
+		all[p] = searches
+	}
 }
 
-// departures has the searches that are left for each.
-type departures map[departure]int
-
 // due counts a search for those whose frontend has another backend to offer, and returns them.
-func (all departures) due(t table) (due []departure) {
+func (all departures) due(t table) (due []pairing) {
 	for d := range all {
 		backends, exists := t[d.from]
 		if len(backends) > 0 {
 			due = append(due, d)
 			all[d]--
 		}
-		if !exists || all[d] == 0 {
+		if !exists && len(all) > maxDepartures || all[d] == 0 {
 			delete(all, d)
 		}
 	}
@@ -79,7 +82,7 @@ func (all departures) due(t table) (due []departure) {
 }
 
 // reconnect gives the sockets that some backends have left another. It returns the first failure.
-func reconnect(due []departure, list func() (procfs.Procs, error)) error {
+func reconnect(due []pairing, list func() (procfs.Procs, error)) error {
 	if len(due) == 0 {
 		return nil
 	}
@@ -95,7 +98,7 @@ func reconnect(due []departure, list func() (procfs.Procs, error)) error {
 }
 
 type search struct {
-	due []departure
+	due []pairing
 	// stale has the peers that have left, by the links of /proc for a network namespace and a socket.
 	stale map[string]map[string]netip.AddrPort
 }
@@ -134,7 +137,7 @@ func (s search) inNamespace(dir string) (map[string]netip.AddrPort, error) {
 	s.stale[namespace] = map[string]netip.AddrPort{}
 	for _, socket := range sockets {
 		ip, _ := netip.AddrFromSlice(socket.RemAddr)
-		if peer := netip.AddrPortFrom(ip, uint16(socket.RemPort)); slices.ContainsFunc(s.due, func(d departure) bool { return d.backend == peer }) {
+		if peer := netip.AddrPortFrom(ip, uint16(socket.RemPort)); slices.ContainsFunc(s.due, func(d pairing) bool { return d.backend == peer }) {
 			s.stale[namespace][socketLink(socket.Inode)] = peer
 		}
 	}

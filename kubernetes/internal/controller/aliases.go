@@ -1,0 +1,76 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"gomodules.xyz/jsonpatch/v2"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
+)
+
+// A program reads its pod's UID once, and goes on naming that as the owner of what it makes. After a move the garbage
+// collector would delete all that at once, so a webhook puts the pod's present record in its place.
+
+const (
+	// uidsKey lists those that a pod has had, and ends with its own.
+	uidsKey = "perch.example/uids"
+	// maxUIDs bounds that list, which always keeps the first.
+	maxUIDs = 256
+)
+
+func uids(p *corev1.Pod) []string { return strings.Fields(p.Annotations[uidsKey]) }
+
+// noteUID adds a twin to the list that it has inherited.
+func noteUID(twin *corev1.Pod, last types.UID) {
+	all := uids(twin)
+	if slices.Contains(all, string(twin.UID)) {
+		return
+	} else if !slices.Contains(all, string(last)) { // it has not moved yet, or was copied from a pod that has
+		all = []string{string(last)}
+	} else if len(all) >= maxUIDs {
+		all = slices.Delete(all, 1, 2)
+	}
+	metav1.SetMetaDataAnnotation(&twin.ObjectMeta, uidsKey, strings.Join(append(all, string(twin.UID)), " "))
+}
+
+// successor returns the latest record of a pod that has left the one named, or nil.
+func (c *Controller) successor(ctx context.Context, namespace string, named metav1.OwnerReference) (latest *corev1.Pod, err error) {
+	if p, err := readPod(ctx, c.api, namespace, named.Name); err != nil || p != nil && p.UID == named.UID && p.Annotations[releasedKey] == "" {
+		return nil, err
+	}
+	var pods corev1.PodList
+	err = c.api.List(ctx, &pods, kube.InNamespace(namespace))
+	for _, p := range pods.Items {
+		if all := uids(&p); slices.Contains(all, string(named.UID)) && slices.Contains(all, string(p.UID)) && (latest == nil || slices.Contains(all, string(latest.UID))) {
+			latest = &p
+		}
+	}
+	return latest, err
+}
+
+func (c *Controller) renewOwners(ctx context.Context, r admission.Request) admission.Response {
+	var object metav1.PartialObjectMetadata
+	if err := json.Unmarshal(r.Object.Raw, &object); err != nil {
+		return admission.Errored(http.StatusBadRequest, err)
+	}
+	var changes []jsonpatch.Operation
+	for i, owner := range object.OwnerReferences {
+		if !isParent(owner) {
+			continue
+		}
+		if p, err := c.successor(ctx, r.Namespace, owner); err != nil {
+			return admission.Errored(http.StatusInternalServerError, err)
+		} else if path := fmt.Sprintf("/metadata/ownerReferences/%d/", i); p != nil {
+			changes = append(changes, jsonpatch.NewOperation("replace", path+"name", p.Name), jsonpatch.NewOperation("replace", path+"uid", p.UID))
+		}
+	}
+	return admission.Patched("", changes...)
+}

@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+
+	"k8s.io/apimachinery/pkg/types"
+	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
+)
+
+func TestWhatAPodMakesUnderAnEarlierUIDBelongsToIt(t *testing.T) {
+	inWorld(t, "StatefulSet", func(w *world) {
+		w.stopBetweenHops()
+		between := w.holder
+		w.full = false
+		w.run(5, nil) // so that record still lingers
+		for uid, renewed := range map[types.UID]bool{"first": true, between: true, w.holder: false, "stranger": false} {
+			var r admission.Request
+			r.Namespace = key.Namespace
+			r.Object.Raw = fmt.Appendf(nil, `{"metadata": {"ownerReferences": [{"apiVersion": "v1", "kind": "Pod", "name": %q, "uid": %q}]}}`, key.Name, uid)
+			if got := w.controller.renewOwners(w.Context(), r); !got.Allowed || (len(got.Patches) > 0) != renewed || renewed && got.Patches[1].Value != w.holder {
+				w.Errorf("for the owner %s the answer is %+v", uid, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package services
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+)
+
+const detourName = "perch_probes"
+
+// A detour sends elsewhere the TCP connections that one of the node's programs opens to some addresses. Unlike the
+// translation of Services it ends with this process, to which it leads.
+type detour struct {
+	routes  *ebpf.Map
+	link    link.Link
+	applied map[netip.AddrPort]netip.AddrPort
+}
+
+func newDetour(root, command string) (*detour, error) {
+	node, err := networkCookie()
+	if err != nil {
+		return nil, err
+	}
+	cgroup, err := openCgroup(root)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = cgroup.Close() }()
+	d := new(detour)
+	if d.routes, err = newMap(detourName, ebpf.Hash, endpoint{}, maxSockets, unix.BPF_F_NO_PREALLOC); err != nil {
+		return nil, err
+	}
+	const hook = ebpf.AttachCGroupInet6Connect
+	p, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: detourName, Type: ebpf.CGroupSockAddr, AttachType: hook, Instructions: d.program(node, command)})
+	if err != nil {
+		return nil, errors.Join(err, d.routes.Close())
+	}
+	defer func() { _ = p.Close() }()
+	if d.link, err = link.AttachRawLink(link.RawLinkOptions{Target: int(cgroup.Fd()), Program: p, Attach: hook}); err != nil {
+		return nil, errors.Join(err, d.routes.Close())
+	}
+	return d, nil
+}
+
+func (d *detour) program(node uint64, command string) code {
+	var name [16]byte
+	copy(name[:len(name)-1], command)
+	passUnless := func(value uint64) code {
+		return code{asm.LoadImm(asm.R1, int64(value), asm.DWord), asm.JNE.Reg(asm.R0, asm.R1, "pass")}
+	}
+	return slices.Concat(
+		begin(),
+		ask(asm.FnGetNetnsCookie), passUnless(node),
+		pointTo(asm.R1, chosen), code{asm.Mov.Imm(asm.R2, int32(len(name))), asm.FnGetCurrentComm.Call()},
+		code{asm.LoadMem(asm.R0, asm.RFP, chosen, asm.DWord)}, passUnless(binary.NativeEndian.Uint64(name[:])),
+		code{asm.LoadMem(asm.R0, asm.RFP, chosen+8, asm.DWord)}, passUnless(binary.NativeEndian.Uint64(name[8:])),
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, d.routes, named),
+		code{asm.JEq.Imm(asm.R0, 0, "pass")},
+		copyWords(call, atAddress, asm.R0, 0, protocolAt),
+		pass(),
+	)
+}
+
+func (d *detour) apply(routes map[netip.AddrPort]netip.AddrPort) (err error) {
+	for from, to := range routes {
+		if d.applied[from] != to {
+			err = errors.Join(err, d.routes.Put(endpointOf(from, unix.IPPROTO_TCP, 0), endpointOf(to, unix.IPPROTO_TCP, 0)))
+		}
+	}
+	for from := range d.applied {
+		if !routes[from].IsValid() {
+			err = errors.Join(err, d.routes.Delete(endpointOf(from, unix.IPPROTO_TCP, 0)))
+		}
+	}
+	d.applied = routes
+	return err
+}
+
+func (d *detour) close() { _, _ = d.link.Close(), d.routes.Close() }

@@ -1,0 +1,85 @@
+package services
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+)
+
+// A socket may have got its backend on another node, or from an earlier process. So this file follows every backend
+// that a Service lists, whether or not this node would offer it.
+
+const listingName = "perch_listing"
+
+// A listing says of each whether it serves.
+type listing map[pairing]bool
+
+func listingOf(services []corev1.Service, all []discoveryv1.EndpointSlice) listing {
+	l, endpoints := listing{}, byService(all)
+	for _, s := range services {
+		own := endpoints[kube.ObjectKeyFromObject(&s)]
+		for f, port := range frontends(&s) {
+			serving := Config{}.backends(port, false, own)
+			for b := range listed(port, own) {
+				_, l[pairing{f, b}] = slices.BinarySearchFunc(serving, b, netip.AddrPort.Compare)
+			}
+		}
+	}
+	return l
+}
+
+func (k *kernel) list(now listing) (err error) {
+	for p, serves := range now {
+		served, known := k.listed[p]
+		if !known {
+			err = errors.Join(err, k.byMark.Put(p.key(), endpointOf(p.from.AddrPort, p.from.protocol, 0)))
+		}
+		if serves && !served {
+			delete(k.departed, p)
+		}
+	}
+	for p, served := range k.listed {
+		serves, stays := now[p]
+		if !stays {
+			err = errors.Join(err, k.byMark.Delete(p.key()))
+		}
+		if served && !serves {
+			k.departed.add(p)
+		}
+	}
+	k.listed = now
+	return err
+}
+
+// succeed notes the backends that have left since an earlier process last wrote the maps of its program.
+func (k *kernel) succeed(earlier *ebpf.ProgramInfo) (failed error) {
+	ids, _ := earlier.MapIDs()
+	for _, id := range ids {
+		m, err := ebpf.NewMapFromID(id)
+		if err != nil {
+			return err
+		}
+		failed = cmp.Or(failed, k.noteDepartures(m), m.Close())
+	}
+	return failed
+}
+
+func (k *kernel) noteDepartures(m *ebpf.Map) error {
+	if info, err := m.Info(); err != nil || info.Name != listingName {
+		return err
+	}
+	var backend, front endpoint
+	entries := m.Iterate()
+	for entries.Next(&backend, &front) {
+		if p := (pairing{frontend{front.addrPort(), front.Protocol}, backend.addrPort()}); !k.listed[p] {
+			k.departed.add(p)
+		}
+	}
+	return entries.Err()
+}

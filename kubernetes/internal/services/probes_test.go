@@ -1,0 +1,83 @@
+package services
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"golang.org/x/sys/unix"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/util/intstr"
+
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/kubernetes/api"
+)
+
+func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
+	const address = "fd70:6572:6368::7"
+	s := &substitute{plain: netip.MustParseAddrPort("[::1]:1"), secure: netip.MustParseAddrPort("[::1]:2")}
+	moving, twin := map[string]string{api.MovingKey: "db"}, map[string]string{api.MovingKey: "db", pod.ArrivalKey: `{"address": "` + address + `"}`}
+	for name, c := range map[string]struct {
+		annotations   map[string]string
+		threshold     int32
+		runs, excused bool
+	}{
+		"at rest": {nil, 1, true, false},
+		"copied":  {moving, 3, true, false},
+		"frozen":  {moving, 3, false, true},
+		"touchy":  {moving, 1, true, true},
+		"awaited": {twin, 3, false, true},
+		"arrived": {twin, 1, true, false},
+	} {
+		var p corev1.Pod
+		p.UID, p.Annotations, p.Status.PodIP = "db", c.annotations, address
+		p.Spec.Containers = []corev1.Container{{Ports: []corev1.ContainerPort{{Name: "web", ContainerPort: 443}}, LivenessProbe: &corev1.Probe{
+			FailureThreshold: c.threshold, ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromString("web"), Scheme: corev1.URISchemeHTTPS}},
+		}}}
+		routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return map[string]bool{"db": c.runs}, nil })
+		if (routes[netip.AddrPortFrom(netip.MustParseAddr(address), 443)] == s.secure) != c.excused {
+			t.Errorf("%s: the routes are %v", name, routes)
+		}
+	}
+}
+
+func TestTheSubstitutePassesOnlyTheProbersProbes(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	must(0, exec.Command("ip", "link", "set", "lo", "up").Run())
+	s, plain, secure := must(newSubstitute()), netip.MustParseAddrPort("[::1]:80"), netip.MustParseAddrPort("[::1]:443")
+	divert := func(command string) *detour {
+		d := must(newDetour(cgroup, command))
+		return must(d, d.apply(map[netip.AddrPort]netip.AddrPort{plain: s.plain, secure: s.secure}))
+	}
+	defer divert(prober).close()
+	d := divert(filepath.Base(os.Args[0]))
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	for _, url := range []string{fmt.Sprintf("http://%v/live", plain), fmt.Sprintf("https://%v/live", secure)} {
+		answer, err := web.Get(url)
+		if must(0, err); must(answer.StatusCode, answer.Body.Close()) != http.StatusOK {
+			t.Errorf("%s answers %s", url, answer.Status)
+		}
+	}
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	health := grpchealth.NewClient(&http.Client{Transport: &http.Transport{Protocols: protocols}}, "http://"+plain.String(), connect.WithGRPC())
+	if answer := must(health.Check(t.Context(), &grpchealth.CheckRequest{Service: "any"})); answer.Status != grpchealth.StatusServing {
+		t.Errorf("gRPC answers %v", answer.Status)
+	}
+	d.close()
+	if _, err := net.Dial("tcp", plain.String()); !errors.Is(err, unix.ECONNREFUSED) {
+		t.Errorf("another program's connection gives %v", err)
+	}
+}
