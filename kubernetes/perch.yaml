@@ -100,6 +100,10 @@ spec:
       ['perch.example/arrival', 'perch.example/moved-to'].exists(key, key in object.metadata.?annotations.orValue({})) ||
       object.status.?containerStatuses.orValue([]).map(c, c.state) != oldObject.status.?containerStatuses.orValue([]).map(c, c.state) ||
       object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state)
+  - name: not-as-unready-as-its-pod
+    expression: >-
+      !object.metadata.?annotations[?'perch.example/unready'].hasValue() ||
+      object.status.?conditions.orValue([]).exists(c, c.type == 'Ready' && c.status == 'True')
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready

@@ -13,10 +13,11 @@
 **Cause.** The twin was copied once from a record that went on changing, and its probes pass unrun.
 
 **What failed.** At first a policy only kept an unready pod's twin from reporting. That twin never showed that it had started, so the second hop never came.
+The handover also waited for the longest that a probe could take to fail, which was four minutes in `holds-moved-pod-reports-its-own-readiness`. It now ends at kubelet's report.
 
 The garbage collector also takes a deleted owner off a pod, so a missing owner does not show that the pod was orphaned. The policy `perch-owners` therefore refuses others that change between hops.
 It knows the collector as one that may edit anything and names no field manager. A removal by an administrator's program that looks the same is still undone (`owner-removed-between-hops-comes-back`).
 
 **Tests.** Those scripts, and `changes_test.go` of the controller.
 
-**Cost.** An unready pod's handover takes its probe's period times one more than its threshold, and its owner makes no pod meanwhile.
+**Cost.** An unready pod's handover waits for its probe to fail anew, and its owner makes no pod meanwhile.

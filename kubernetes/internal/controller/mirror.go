@@ -26,7 +26,9 @@ const (
 
 func isArrivalGate(g corev1.PodReadinessGate) bool { return g.ConditionType == arrivalGate }
 
-func gated(twin *corev1.Pod) bool { return slices.ContainsFunc(twin.Spec.ReadinessGates, isArrivalGate) }
+func gated(twin *corev1.Pod) bool {
+	return slices.ContainsFunc(twin.Spec.ReadinessGates, isArrivalGate)
+}
 
 func (m *move) openArrivalGate(ctx context.Context) error {
 	return m.editStatus(ctx, m.to, func(s *corev1.PodStatus) {

@@ -29,7 +29,8 @@ func (c *Controller) allNodesExcuse(ctx context.Context) (bool, error) {
 // awaitsFailure reports whether a pod has arrived with a failed readiness probe, which its new kubelet has had no time
 // to find. That would report it ready.
 func (m *move) awaitsFailure() bool {
-	return condition(m.from, corev1.ContainersReady).Status == corev1.ConditionFalse && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+	failed := func(p *corev1.Pod) bool { return condition(p, corev1.ContainersReady).Status == corev1.ConditionFalse }
+	return failed(m.from) && !failed(m.to) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
 		p := c.ReadinessProbe
 		return p != nil && time.Since(m.Status.Since.Time) < time.Duration(1+max(p.PeriodSeconds, p.TimeoutSeconds)*(p.FailureThreshold+1))*time.Second
 	})
