@@ -162,13 +162,11 @@ func (r *sorter) sort(archive *tar.Reader) error {
 			return fmt.Errorf("read the state: %w", err)
 		case header.Typeflag != tar.TypeReg:
 			return fmt.Errorf("the state holds %.100q, which is no stream", header.Name)
-		case header.Name == endName && header.Size == 0:
+		case header.Name == endName:
 			if _, err := archive.Next(); !errors.Is(err, io.EOF) { // so that another can follow
 				return cmp.Or(err, errors.New("the state goes on after its end"))
 			}
 			return nil
-		case header.Name == endName: // in which a supervisor of 0.4 sends its program's note
-			return r.save(programNoteName, archive, buffer)
 		case header.Name == clockName:
 			var theirs instant
 			if err = binary.Read(archive, binary.BigEndian, &theirs); err == nil {

@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/tcpstate"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -51,7 +52,7 @@ var errNoMover = errors.New("the other host is on another machine, and this agen
 func (g *guest) begin(ctx context.Context) context.Context {
 	g.cancel()
 	ctx, g.cancel = context.WithCancel(ctx)
-	return mover.WithProgress(ctx, g.port.Progress)
+	return mover.WithProgress(version.NewContext(ctx, g.port.Version()), g.port.Progress)
 }
 
 // PrepareOut implements agent.Guest.
@@ -287,6 +288,8 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	how := way(head[1] &^ coldBit)
 	task.Cold = head[1]&coldBit != 0
 	switch {
+	case head[0] == prefaceVersion && how == carried:
+		return errors.New("the source runs release 0.4, which would leave the task's files behind; upgrade its agent, which the task outlives")
 	case head[0] != how.version() || how < bare || how > carried:
 		return errors.New("the source's checkpoint is not in a format that this build reads")
 	case how == carried && r.cfg.Mover == nil:

@@ -179,6 +179,8 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 	})
 	if absent(err) {
 		return mover.Report{Obstacles: []mover.Obstacle{errUnsupervised}}, nil
+	} else if errors.Is(err, mover.ErrUnchecked) {
+		return mover.Report{Obstacles: []mover.Obstacle{errFrom04}}, nil
 	}
 	if died && !exists(SocketPath(t)) { // Resume must still find that out
 		err = errors.Join(err, unix.Mknod(SocketPath(t), unix.S_IFSOCK|0o600, 0))
@@ -188,7 +190,12 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
-	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
+	err := m.call(t, func(s mover.Mover) error {
+		if err := cmp.Or(checkNotFrom04(ctx, t), showTo04(ctx, t)); err != nil {
+			return err
+		}
+		return s.PrepareCheckpoint(m.warning(ctx, t), t, preface)
+	})
 	if absent(err) {
 		return errUnsupervised
 	}
@@ -217,9 +224,13 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
 	if s.Kind != programKind && s.Kind != containerKind {
 		return fmt.Errorf("the source sent %.20q, so it does not have the CRIU mover", s.Kind)
+	} else if !strings.HasPrefix(string(line), formatMark) { // which an agent of 0.5 passes on
+		return errFrom04
 	}
 	if hasEngine(t) {
 		if _, err := m.launch(s, t.Enter, nil); err != nil {
+			return err
+		} else if err := showTo04(ctx, t); err != nil {
 			return err
 		}
 		return supervisorOf(t).PrepareRestore(ctx, t, rest)
@@ -239,6 +250,8 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	}
 	if err != nil {
 		return errors.Join(err, namespace.Close())
+	} else if err := showTo04(ctx, t); err != nil {
+		return err
 	}
 	opened, err := os.Open(namespace.Path())
 	if err != nil {
@@ -290,7 +303,7 @@ func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	t.Container = cmp.Or(t.Container, string(restored)) // for a new supervisor, if its own has died
 	err = m.call(t, func(s mover.Mover) error { return s.Discard(ctx, t) })
 	if absent(err) {
-		return os.RemoveAll(SocketPath(t))
+		return removeSocket(t)
 	}
 	return err
 }
