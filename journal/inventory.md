@@ -9,7 +9,7 @@
 | **A table of traits, each with one reader for both copies** | **Chosen.** |
 
 A trait has a reader, and perhaps a giver. The source sends the values that are not the usual ones. The target reads its copy, gives what differs, reads everything again, and aborts the move unless all agree.
-So a giver that fails, or that undoes another's work, costs a move and never an answer. A target of 0.5 ignores the inventory, and a later one refuses a trait that it does not know.
+So a giver that fails, or that undoes another's work, costs a move and never an answer. A target of 0.5 ignores the inventory, and is [made to refuse](bugs/move-to-a-host-of-0-5-drops-a-lock.md) what it would lose. A later one refuses a trait that it does not know.
 
 Much can be set only by the process itself. `trace.Visit` has a stopped thread make calls, by code that leads back to the program by itself if the mover is killed.
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -29,19 +28,6 @@ type databases struct {
 	Records map[int][]sqlite.Record
 
 	changeable bool // any of them is
-}
-
-// databasesStream makes a release that would ignore the records refuse the move, and quote this name.
-const databasesStream = carrierPrefix + "open SQLite databases"
-
-func (d databases) announce(out *sender) error {
-	if !d.changeable {
-		return nil
-	}
-	return out.stream(databasesStream, func(to io.Writer) error {
-		_, err := io.WriteString(to, "\n")
-		return err
-	})
 }
 
 // translate takes the caller's id for each process of the restored tree.

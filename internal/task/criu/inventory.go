@@ -25,6 +25,8 @@ type fact struct {
 	Thread int
 	FD     int `json:",omitempty"`
 	Value  json.RawMessage
+
+	demanding bool // a target of 0.5 must refuse it
 }
 
 // A subject is a thread, a process or a descriptor. For a thread, pid is its id.
@@ -63,17 +65,19 @@ type trait struct {
 	// read returns nil for the usual value.
 	read func(subject) (json.RawMessage, error)
 	give func(subject, json.RawMessage) error
+	// lenient may be nil.
+	lenient leniency
 }
 
 // newTrait takes a read that returns zero for the usual value.
 func newTrait[T any](name string, read func(subject) (T, error), give func(subject, T) error) trait {
-	return trait{name, func(s subject) (json.RawMessage, error) {
+	return trait{name: name, read: func(s subject) (json.RawMessage, error) {
 		value, err := read(s)
 		if err != nil || reflect.ValueOf(value).IsZero() {
 			return nil, err
 		}
 		return json.Marshal(value)
-	}, func(s subject, text json.RawMessage) error {
+	}, give: func(s subject, text json.RawMessage) error {
 		var value T
 		if err := json.Unmarshal(text, &value); err != nil || reflect.ValueOf(value).IsZero() {
 			return err
@@ -89,7 +93,7 @@ func readInventory(tree Tree, view *hiddenView) (all inventory, err error) {
 			if value, err := t.read(s); err != nil {
 				return fmt.Errorf("read its %s: %w", t.name, err)
 			} else if value != nil {
-				all = append(all, fact{t.name, ownID, s.number, value})
+				all = append(all, fact{t.name, ownID, s.number, value, t.lenient == nil || !t.lenient(s, value)})
 			}
 		}
 		return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"perch.example/perch/internal/task/criu/trace"
 )
@@ -13,7 +12,7 @@ import (
 const omittedName = "sockets.json"
 
 // omitted is what CRIU's images leave out of a tree, or get wrong. Ids are those in the tree's own PID namespace.
-// A supervisor of 0.4 sends only the part about sockets.
+// What a target of 0.5 would lose must be among its demands.
 type omitted struct {
 	Open []openFile `json:"open,omitempty"`
 	descriptors
@@ -55,14 +54,6 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Terminals, errs[12] = readTerminals(tree)
 	o.Stops = tree.brake.stops()
 	return errors.Join(errs[:]...)
-}
-
-// demandStream comes with what earlier releases refused at the source. As targets they would lose that without a word, but
-// they fail at a stream that they do not know.
-const demandStream = carrierPrefix + "an O_TMPFILE or another user's Unix connection"
-
-func (o *omitted) isDemanding() bool {
-	return o.Unnamed != nil || slices.ContainsFunc(o.Peers, func(p unixPeer) bool { return p.foreign })
 }
 
 // during runs a restore, and has it count the time since the dump.
