@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/handoff"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netguest"
 	"perch.example/perch/internal/task/netns"
@@ -71,12 +72,13 @@ type namespaces struct {
 
 	registered    records.Notes[string] // what the store was told
 	rackUnchecked bool
+	versions      records.Notes[handoff.VersionNote]
 	strays        records.Notes[[]netns.Attachment] // what the last fresh start found
 }
 
 const rackNote, rackPatience = "rack", time.Second
 
-const straysNote = "all"
+const straysNote, versionNote = "all", "cluster"
 
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
 func (a *Agent) openNamespaces() error {
@@ -102,6 +104,7 @@ func (a *Agent) openNamespaces() error {
 		},
 		Enter: a.loop.Do, Watch: a.loop.Watch, Logger: a.cfg.Logger,
 	}), registered: records.NotesOf[string](machine, a.cfg.Listen, "registered"), strays: records.NotesOf[[]netns.Attachment](machine, a.cfg.Listen, "strays")}
+	a.namespaces.versions = records.NotesOf[handoff.VersionNote](machine, a.cfg.Listen, "versions")
 	return nil
 }
 
@@ -126,7 +129,7 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	core.Marks, core.Ledger = (*agent.Marks)(marks), ledger
 	state, floor, err := n.saved.Load()
 	if err == nil && state != nil {
-		err = a.checkRack(ctx)
+		err = cmp.Or(a.checkRack(ctx), n.loadVersion(&core))
 	}
 	switch {
 	case err == nil && state != nil:
@@ -264,6 +267,20 @@ func (n *namespaces) SaveState(state []byte) error { return n.saved.SaveState(st
 func (n *namespaces) SaveChanges(changes []byte) error { return n.saved.SaveChanges(changes) }
 
 func (n *namespaces) SaveFloor(floor addr.Revision) error { return n.check(n.saved.SaveFloor(floor)) }
+
+func (n *namespaces) SaveVersion(note handoff.VersionNote) error {
+	return n.versions.Save(versionNote, note)
+}
+
+func (n *namespaces) loadVersion(core *agent.Config) error {
+	notes, err := n.versions.Load()
+	if errors.Is(err, records.ErrCorrupt) { // the tasks must not wait for what the store says again
+		return nil
+	} else if note := notes[versionNote]; note != nil {
+		core.VersionNote = *note
+	}
+	return err
+}
 
 func (n *namespaces) check(err error) error {
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/handoff"
 	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/agent/path"
 )
@@ -20,6 +21,7 @@ type keeper struct {
 	guests       map[addr.ID]*keptGuest
 	state, whole []byte // with its changes, and without
 	floor        addr.Revision
+	version      handoff.VersionNote
 }
 
 type keptGuest struct {
@@ -42,6 +44,11 @@ func (k *keeper) SaveChanges(changes []byte) error {
 
 func (k *keeper) SaveFloor(floor addr.Revision) error {
 	k.floor = floor
+	return nil
+}
+
+func (k *keeper) SaveVersion(note handoff.VersionNote) error {
+	k.version = note
 	return nil
 }
 
@@ -116,7 +123,7 @@ func (h *hostNode) restartAgent() {
 	h.inline = false
 	h.newCodec()
 	cfg := h.config
-	cfg.Floor = k.floor
+	cfg.Floor, cfg.VersionNote = k.floor, k.version
 	h.logic = nil
 	next, err := agent.Recover(h.now(), cfg, k.state)
 	must(err)

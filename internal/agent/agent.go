@@ -60,6 +60,8 @@ type Config struct {
 	Releasing func(bool)
 	// Journal, if set, must hold Floor already.
 	Journal handoff.Journal
+	// VersionNote is the last that Journal was given, for Recover.
+	VersionNote handoff.VersionNote
 	// Marks must be set with Journal. It is as in path.Config. Ledger takes what it has no room for.
 	Marks  *Marks
 	Ledger path.Ledger
@@ -113,7 +115,7 @@ func Recover(now time.Time, cfg Config, state []byte) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Incarnation, cfg.Routers, cfg.Replicas, cfg.Version = saved.Incarnation, saved.Routers, saved.Replicas, saved.Version
+	cfg.Incarnation, cfg.Routers, cfg.Replicas, cfg.Version = saved.Incarnation, saved.Routers, saved.Replicas, saved.Follows(cfg.VersionNote)
 	a := New(now, cfg)
 	a.Routes().Unsubscribe(now)
 	a.Recover(now, saved)

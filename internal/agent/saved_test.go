@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff"
 	"perch.example/perch/internal/wire"
 )
 
@@ -18,6 +19,7 @@ type rigJournal struct {
 	written      int    // bytes
 	floor        addr.Revision
 	marks        Marks
+	version      handoff.VersionNote
 	writes       int
 	dieAt        int
 	room         *int // if set, how many more states fit
@@ -49,6 +51,11 @@ func (j *rigJournal) save(changes, whole []byte, written int) error {
 
 func (j *rigJournal) SaveFloor(r addr.Revision) error { return j.write(func() { j.floor = r }) }
 
+func (j *rigJournal) SaveVersion(note handoff.VersionNote) error {
+	j.version = note
+	return nil
+}
+
 func (h *rigHost) Adopt(_ time.Time, port *Port, _ string, _ bool) (Guest, error) {
 	g := h.guests[port.ID()]
 	if g == nil || g.stopped != 0 {
@@ -66,7 +73,7 @@ func (r *rig) journal(host addr.Locator) *rigJournal {
 }
 
 func (h *rigHost) config(j *rigJournal) Config {
-	return Config{Self: h.self, Floor: j.floor, Marks: &j.marks, Sender: h, Runtime: h, Rand: rand.New(rand.NewPCG(3, 4)), Journal: j}
+	return Config{Self: h.self, Floor: j.floor, Marks: &j.marks, Sender: h, Runtime: h, Rand: rand.New(rand.NewPCG(3, 4)), Journal: j, VersionNote: j.version}
 }
 
 func (r *rig) restart(host addr.Locator, j *rigJournal) {

@@ -15,3 +15,26 @@ func (k *Keeper) raiseVersion(to version.Number) {
 		k.saved.due = true
 	}
 }
+
+// A VersionNote keeps a cluster version that is later than the saved state's format, so that a restored store can learn it.
+type VersionNote struct {
+	Version version.Number
+	// Token changes with each restore, which is the only way for the version to fall.
+	Token uint64
+}
+
+// noteVersion leaves a failure to the next save. Nothing waits for the note, since the store's orders have the version too.
+func (k *Keeper) noteVersion() {
+	note := VersionNote{k.Version(), k.token()}
+	if note.Version > lastFormat && note != k.saved.noted && k.cfg.Journal.SaveVersion(note) == nil {
+		k.saved.noted = note
+	}
+}
+
+// Follows returns the cluster version as of a saved state.
+func (s *Saved) Follows(note VersionNote) version.Number {
+	if note.Token != max(s.Incarnation, s.counted) {
+		return s.Version
+	}
+	return max(s.Version, min(note.Version, version.Latest))
+}
