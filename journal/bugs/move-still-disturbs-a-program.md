@@ -6,6 +6,7 @@
 
 Linux ends `epoll_wait`, `sigwaitinfo`, `semop` and `io_getevents` with `EINTR` at any stop. Such a call is now given the result that has the kernel repeat it unless a handler runs.
 That is done as the rounds begin, and after a restore or an abort. `TestStateIsCarried/endless_waits` shows it.
+The stops that wait for SQLite to be idle were missed at first, as an independent test of processes found (`move-of-sqlite-interrupts-endless-waits`).
 
 Setting that result before the dump would be simpler, but CRIU turns it into a plain repeat. A signal that came in the freeze would then not end the wait, and nginx relies on that.
 

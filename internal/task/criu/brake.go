@@ -150,7 +150,7 @@ func (b *brake) stopBetweenEvents(tree Tree) ([]zombie, error) {
 			return told, err
 		} else if err := b.hideStops(tree, told); err != nil {
 			return nil, err
-		} else if err := cmp.Or(repeatEndlessWaits(tree), b.release(tree.Root)); err != nil {
+		} else if err := b.lift(tree); err != nil {
 			return nil, err
 		} else if !awaitRead(tree.watches) {
 			left = 0
@@ -459,6 +459,9 @@ func (n *brakeNote) restore(root int) error {
 	}
 	return cmp.Or(err, typeEOFs(subject{descriptor{pid: n.PID}, &hiddenView{tree: Tree{Root: root}}, nil}, n.EOFs))
 }
+
+// lift is release for a tree that has only been stopped, and so gets no mend.
+func (b *brake) lift(tree Tree) error { return cmp.Or(repeatEndlessWaits(tree), b.release(tree.Root)) }
 
 // release continues the processes that were running.
 func (b *brake) release(root int) error {

@@ -160,7 +160,7 @@ func (b *brake) stopOutsideSQLite(tree Tree) ([]zombie, error) {
 			return nil, unhidden
 		} else if spent := time.Since(began); spent > longest || spent > patience && tries >= fewest {
 			return nil, withRemedy(err, "try again")
-		} else if err := b.release(tree.Root); err != nil {
+		} else if err := b.lift(tree); err != nil {
 			return nil, err
 		}
 		time.Sleep(time.Duration(tries) * 200 * time.Microsecond)
