@@ -13,3 +13,5 @@ A dump gives runc a copy of its state, in which the namespace is named by the co
 **Tests.** The scripts `containerd-cold-move-leaves-a-stopped-first-container` and `containerd-task-never-moves-after-its-first-container`.
 
 **Cost.** One small file for each container, before the freeze.
+
+**What the fix broke.** It first copied runc's state for every dump, and so aborted the moves of hosts whose `runc` is a script that adds `--root`. CI's `criu-move-shrinks-the-syn-backlog` showed that. Only a container that joined by `/proc` gets the copy now.

@@ -13,16 +13,6 @@ bugs:
     text: >-
       A directory in which a program has only looked files up stays behind, so after a move it reads the target's files. Declare it with `perch run --volume`.
     scripts: [undeclared-directory-stays-behind]
-  - name: programs-of-0-4-move-without-their-files
-    kind: lost data
-    text: >-
-      A program that 0.4 started moves without its files, though the dry run and the drain succeed. Restart it before it moves.
-    scripts: [programs-of-0-4-move-without-their-files]
-  - name: move-splits-descriptors-that-two-containers-share
-    kind: lost data
-    text: >-
-      If one container of a pod has passed another an open file or an eventfd, each has its own after a live move. One then overwrites the other's writes, and events never arrive. Move such a pod cold.
-    scripts: [move-splits-descriptors-that-two-containers-share]
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
@@ -34,41 +24,36 @@ bugs:
     text: >-
       On a processor with protection keys and AMX, a moved Node.js died at its first `fetch`, and so did a program that uses AMX. That state is now carried, but this has never run on such a processor, where alone the script can fail. Try a move there before you rely on it.
     scripts: [holds-node-fetches-after-a-move]
+  - name: paused-client-deletes-a-restarted-container
+    kind: lost data
+    text: >-
+      A containerd client that deletes its container at exit is paused, or takes over 5 s, while a cold move aborts. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
+    scripts: [containerd-paused-client-deletes-a-restarted-container]
+  - name: freeze-without-perch-services-fails-a-liveness-probe
+    kind: lost data
+    text: >-
+      If `perch-services` is down or of 0.5 on either node, a freeze that outlasts a pod's TCP, HTTP or gRPC liveness probe has kubelet kill it. Wait for that DaemonSet's rollout before a drain.
+    scripts: [freeze-without-perch-services-fails-a-liveness-probe]
+  - name: owner-removed-between-hops-comes-back
+    kind: lost data
+    text: >-
+      If an administrator's program that names no field manager takes an owner off a pod between two hops, the owner is put back. Others are refused that change. Make it once the move has ended.
+    scripts: [owner-removed-between-hops-comes-back]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
       A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
-  - name: dry-run-gives-one-path-to-two-tasks
-    kind: wrong answer
-    text: >-
-      A dry run gives one target to two programs with the same volume path, and exits 0. The drain moves one, and is refused the other.
-    scripts: [dry-run-gives-one-path-to-two-tasks]
-  - name: tmpfs-filled-in-mid-move-escapes-the-limit
-    kind: wrong answer
-    text: >-
-      What a container writes to a tmpfs while it is being copied no longer counts against its memory limit after the move.
-    scripts: [tmpfs-filled-in-mid-move-escapes-the-limit]
   - name: move-changes-the-start-time-of-a-process # replaces that entry and move-still-disturbs-a-program's
     kind: wrong answer
     text: >-
       After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock that names its holder by id and start time looks stale. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
     scripts: [move-changes-the-start-time-of-a-process, move-still-disturbs-a-program]
-  - name: runc-exec-after-a-move-has-another-clock
-    kind: wrong answer
-    text: >-
-      Under runc 1.1 alone, a process of `perch-runc exec` in a moved container has the target's uptime, and not the container's.
-    scripts: [runc-exec-after-a-move-has-another-clock]
-  - name: criu-move-changes-a-socket-pairs-peer
-    kind: wrong answer
-    text: >-
-      After a live move, `SO_PEERCRED` on a socket pair, or on a Unix connection within one user, names root and another process.
-    scripts: [criu-move-changes-a-socket-pairs-peer]
   - name: cut-off-router-names-a-deleted-task
     kind: wrong answer
     text: >-
-      A router that is cut off from the store goes on giving a deleted task's address, even after a new task has taken the name.
-    scripts: [cut-off-router-names-a-deleted-task]
+      A router that is cut off from the store goes on giving a deleted task's address, even after a new task has taken the name. If you remove it with `--stopped` while it runs, it gives living tasks' old names too.
+    scripts: [cut-off-router-names-a-deleted-task, router-removed-as-stopped-gives-old-names]
   - name: copy-hides-a-failed-network-probe
     kind: wrong answer
     text: >-
@@ -79,21 +64,6 @@ bugs:
     text: >-
       While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail.
     scripts: [precopy-keeps-a-new-mapping-from-merging]
-  - name: small-tmpfs-loses-a-pipes-link-and-a-socket
-    kind: wrong answer
-    text: >-
-      In a container's small tmpfs, a named pipe's two hard links become two pipes, and a closed socket's file is gone.
-    scripts: [small-tmpfs-loses-a-pipes-link-and-a-socket]
-  - name: move-brings-back-a-file-that-podman-made
-    kind: wrong answer
-    text: >-
-      A container renames or removes `/etc/mtab`. After a live move it is back.
-    scripts: [move-brings-back-a-file-that-podman-made]
-  - name: move-forgets-a-multicast-interfaces-index
-    kind: wrong answer
-    text: >-
-      An IPv4 socket chose loopback for its multicast by index (`ip_mreqn`). After a move `sendto` succeeds, but the group there hears nothing.
-    scripts: [move-forgets-a-multicast-interfaces-index]
   - name: move-ends-a-timed-wait
     kind: wrong answer
     text: >-
@@ -126,21 +96,38 @@ bugs:
     text: >-
       A dry run checks each task alone against a disk other than `task-data-dir`'s. It can pass though they do not all fit, and the drain is then refused some.
     scripts: [dry-run-overfills-a-second-disk]
+  - name: thread-cannot-link-an-unnamed-file-by-its-descriptor
+    kind: wrong answer
+    text: >-
+      A file from `O_TMPFILE` is open during a live move. Without `CAP_DAC_READ_SEARCH`, `linkat` with `AT_EMPTY_PATH` then fails, but for one process's first thread. Link it through `/proc/self/fd`.
+    tests:
+      - {package: tests/memory, name: TestAnyThreadCanStillLinkAnUnnamedFileByItsDescriptor}
+  - name: unix-connection-loses-its-listeners-name
+    kind: wrong answer
+    text: >-
+      After a live move, `getsockname` and `getpeername` no longer give the listener's name for a Unix connection that was accepted before it. Its data flows as before.
+    tests:
+      - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
+  - name: move-gives-a-port-to-a-later-ipv4-socket
+    kind: wrong answer
+    text: >-
+      After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer takes that peer's answers from an unconnected IPv6 socket with the same port. Connect that socket, or use two ports.
+    scripts: [move-gives-a-port-to-a-later-ipv4-socket]
+  - name: move-to-a-host-of-0-5-drops-small-state
+    kind: wrong answer
+    text: >-
+      In mid-upgrade, a move to a host of 0.5 still drops small state, such as a core dump filter, `chattr` flags, address labels, and what a container first writes to an empty tmpfs during its cold move. Drain to upgraded hosts.
+    scripts: [move-to-a-host-of-0-5-drops-small-state]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
-      No program moves by CRIU between a host of 0.4 and one of 0.5, in either direction. So the drain that the upgrade's steps prescribe for the last old host never ends.
-    scripts: [drain-in-mid-upgrade-moves-no-program]
+      No program moves by CRIU between a host of 0.4 and a later one, so such a drain waits. Cancel it, and upgrade the agent. After going back to 0.4, a program that a later release started cannot move until it is started again.
+    scripts: [drain-in-mid-upgrade-moves-no-program, going-back-orphans-a-moved-program]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
       If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
-  - name: going-back-in-mid-move-leaves-a-program-frozen
-    kind: crash or hang
-    text: >-
-      If a source's agent goes back to 0.4 during a freeze, the move aborts and the task is listed as running, but its program stays stopped. Let moves end before you go back.
-    scripts: [going-back-in-mid-move-leaves-a-program-frozen]
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang
     text: >-
@@ -178,20 +165,10 @@ bugs:
       If a machine with two hosts changes over after a revocation while one agent is stopped, the shared `host.pem` works at its address until the next revocation. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
-  - name: replaced-image-file-stops-a-drain
-    kind: other promise
-    text: >-
-      A container cannot move live while it has a file of its image open or mapped that it has since replaced or deleted, as after a package's upgrade. Move it cold.
-    scripts: [replaced-image-file-stops-a-drain]
-  - name: cold-move-empties-a-containers-tmpfs
-    kind: other promise
-    text: >-
-      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does.
-    scripts: [cold-move-empties-a-containers-tmpfs]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
-      A Podman container's log at a `--log-opt path` is not copied, so `podman logs` is empty after a move.
+      A Podman container's log in journald or at a `--log-opt path` stays on the source, so `podman logs` is empty after a move. Use `k8s-file` at its usual path.
     scripts: [podman-move-leaves-a-log-with-its-own-path]
   - name: going-back-orphans-a-moved-program
     kind: other promise
@@ -211,43 +188,19 @@ bugs:
   - name: addrconfig-client-picks-unreachable-ipv4
     kind: other promise
     text: >-
-      Behind gateways that pass only IPv6, a lookup with `AI_ADDRCONFIG` lists an outside name's IPv4 address first, and a client that tries no other fails. Ask for IPv6.
+      Behind gateways that pass only IPv6, a name from `/etc/hosts` or an outside resolver has its IPv4 address listed first, even with `AI_ADDRCONFIG`, and a client that tries no other fails. Ask for IPv6, or use tasks' own resolver.
     scripts: [addrconfig-client-picks-unreachable-ipv4]
   - name: jvm-cannot-move-where-tmp-is-shared
     kind: other promise
     text: >-
       A JVM cannot move live between hosts that share `/tmp`, since it locks a file there. Pass `-XX:-UsePerfData`.
     scripts: [jvm-cannot-move-where-tmp-is-shared]
-  - name: containerd-client-that-names-a-container-blocks-its-cold-move
-    kind: other promise
-    text: >-
-      While an unrelated `ctr run --rm IMAGE client prog --host db` runs on the host, the container `db`, which has no `--rm`, is refused a cold move: "the task cannot be started afresh on another host".
-    scripts: [containerd-client-that-names-a-container-blocks-its-cold-move]
-  - name: podman-refused-sidecar-keeps-the-sources-copy
-    kind: other promise
-    text: >-
-      `podman run --network container:db` is refused in mid-move, which leaves a created container. The move commits, but the source can never remove its db ("has dependent containers"), and every move back there aborts, until someone removes the sidecar by hand.
-    scripts: [podman-refused-sidecar-keeps-the-sources-copy]
-  - name: podman-pod-with-a-volume-never-moves
-    kind: other promise
-    text: >-
-      A pod made with `podman pod create --volume` is refused its moves, since its own infra container counts as another user of the volume.
-    scripts: [podman-pod-with-a-volume-never-moves]
   - name: podman-stand-in-takes-seven-of-the-pids-limit
     kind: other promise
     text: >-
-      After a move, seven threads of Perch's count against a Podman container's `--pids-limit`. Raise the limit by that many.
-    scripts: [podman-stand-in-takes-seven-of-the-pids-limit]
-  - name: containerd-cold-move-leaves-a-stopped-first-container
-    kind: other promise
-    text: >-
-      Under containerd, if a task's first container has stopped and its sidecar runs, a cold move leaves the first and its files on the source, without a word.
-    scripts: [containerd-cold-move-leaves-a-stopped-first-container]
-  - name: containerd-task-never-moves-after-its-first-container
-    kind: other promise
-    text: >-
-      Under containerd, a container that joined a task by `/proc/PID/ns/net` cannot move live once the first is deleted, though a dry run passes.
-    scripts: [containerd-task-never-moves-after-its-first-container]
+      Under cgroup v2, seven threads of Perch's count against a moved Podman container's `--pids-limit`. Raise the limit by that many.
+    tests:
+      - {package: internal/task/wrapper, name: TestAStandInStaysOutOfTheLimitOnProcesses}
   - name: tenants-pod-with-a-liveness-probe-never-moves
     kind: other promise
     text: >-
@@ -261,8 +214,8 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     text: >-
-      On hosts that are short of CPU, streams stall for over 2 s, also if only a drain takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
-    scripts: [short-of-cpu-stalls]
+      On hosts that are short of CPU, streams stall for over 2 s, also if only a drain or a woken sender's backlog takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
+    scripts: [short-of-cpu-stalls, paused-rack-under-a-drain]
   - name: tcp-waits-for-a-timer
     kind: other promise
     text: >-
@@ -288,8 +241,8 @@ bugs:
   - name: tcp-sleeps-after-a-long-freeze
     kind: other promise
     text: >-
-      After a freeze or an outage of many seconds, a task's TCP can wait up to 5 s more, also beyond a gateway. No byte is lost.
-    scripts: [tcp-sleeps-after-a-long-freeze, tcp-beyond-a-gateway-sleeps]
+      On a busy machine and a lossy path, a TCP upload that uses BBR can crawl for up to 5 s after its server's move. No byte is lost.
+    scripts: [tcp-sleeps-after-a-long-freeze]
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
@@ -345,6 +298,26 @@ bugs:
     text: >-
       A task that watches its local files for opens or reads, as with `IN_ALL_EVENTS`, is refused a live move. Watch only for changes, or move it cold.
     scripts: [watcher-of-opens-moves-only-cold]
+  - name: slow-handshake-then-restart-waits-5-s
+    kind: other promise
+    text: >-
+      If a TCP handshake took most of a second, and the client's agent then restarts, the first message can wait up to 5 s. No byte is lost.
+    scripts: [slow-handshake-then-restart-waits-5-s]
+  - name: podman-move-changes-a-pods-id
+    kind: other promise
+    text: >-
+      A moved Podman pod has a new id. Refer to it by its name.
+    scripts: [podman-move-changes-a-pods-id]
+  - name: some-containers-never-move
+    kind: other promise
+    text: >-
+      A Podman or containerd container with a user namespace is refused even a cold move. So is one with a terminal under runc alone. Stop it, and start it elsewhere.
+    scripts: [container-with-a-user-namespace-never-moves, runc-container-with-a-terminal-never-moves]
+  - name: moved-pods-secret-outlasts-it
+    kind: other promise
+    text: >-
+      What a pod owns is orphaned by its move, and so outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
+    scripts: [moved-pods-secret-outlasts-it]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

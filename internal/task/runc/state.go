@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+
+	"github.com/opencontainers/runtime-spec/specs-go"
 )
 
 // runc keeps a container's state in ROOT/ID/stateName.
@@ -38,9 +41,12 @@ func (r Runtime) ReadState(id string) (*State, error) {
 	return s, cmp.Or(json.Unmarshal(text, s), decoder.Decode(&s.all))
 }
 
-// ForDump returns a runtime whose copy of a container's state, below root, names a joined network namespace by the
-// container's own process. The path that it joined by may have been that of a container which has since ended.
-func (r Runtime) ForDump(id, root string) (Runtime, error) {
+// ForDump returns the runtime that is to dump a container. One that joined its network by another's process, which may
+// have ended since, gets a copy of its state below root that names its own.
+func (r Runtime) ForDump(id string, spec *specs.Spec, root string) (Runtime, error) {
+	if joined := Namespace(spec, specs.NetworkNamespace); joined == nil || !strings.HasPrefix(joined.Path, "/proc/") {
+		return r, nil
+	}
 	s, err := r.ReadState(id)
 	if err != nil {
 		return r, err
@@ -48,7 +54,7 @@ func (r Runtime) ForDump(id, root string) (Runtime, error) {
 	config, _ := s.all["config"].(map[string]any)
 	namespaces, _ := config["namespaces"].([]any)
 	for _, entry := range namespaces {
-		if n, _ := entry.(map[string]any); n["type"] == "NEWNET" && n["path"] != nil && n["path"] != "" {
+		if n, _ := entry.(map[string]any); n["type"] == "NEWNET" {
 			n["path"] = fmt.Sprintf("/proc/%d/ns/net", s.Pid)
 		}
 	}
