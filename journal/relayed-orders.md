@@ -23,7 +23,7 @@ The first version kept whichever path had answered last. After one lost probe th
 no further: a simulated drain aborted 21 moves. Now a direct answer wins, and relays also carry room, checks and a rejoining host's account.
 
 A silent host costs four datagrams a retry where it cost one, and two once it is unreachable. Orders and reports give up 11 bytes for the wrapping. A host that only
-a few other hosts reach can still be called unreachable, until the draw finds one of them.
+a few other hosts reach can still be called unreachable, until the draw finds one of them. That costs it no task, since `--if-silent` [first tries them all](bugs/reachable-host-is-called-unreachable.md).
 
 ## A host that was given up
 

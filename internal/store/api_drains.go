@@ -75,25 +75,27 @@ func (s service) drainCommand(ctx context.Context, req *perchv1.DrainRequest) (s
 	if err != nil {
 		return cmd, err
 	}
-	if err := s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks); err != nil {
-		return cmd, err
-	}
-	return cmd, s.checkPlannedNames(ctx, cmd)
+	return cmd, s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
 }
 
-// checkPlannedNames tells a mistyped name in a plan from that of a task which has just gone.
-func (s service) checkPlannedNames(ctx context.Context, cmd state.Command) error {
+// findUnheardName tells a mistyped name in a plan from that of a task which has just gone.
+func (s service) findUnheardName(ctx context.Context, cmd state.Command) (refusal state.Outcome, err error) {
 	if len(cmd.Names()) == 0 {
-		return nil
+		return refusal, nil
 	}
-	var refusal state.Outcome
-	unheard := s.checkNew(ctx, cmd, func(m *state.Machine) error {
+	err = s.checkNew(ctx, cmd, func(m *state.Machine) error {
 		if name := m.Unheard(cmd.Names()); name != "" {
 			refusal = state.NoSuchName(name)
 			return connect.NewError(connect.CodeNotFound, errors.New(refusal.Detail))
 		}
 		return nil
 	})
+	return refusal, err
+}
+
+// checkPlannedNames refuses a write with such a name for good.
+func (s service) checkPlannedNames(ctx context.Context, cmd state.Command) error {
+	refusal, unheard := s.findUnheardName(ctx, cmd)
 	if connect.CodeOf(unheard) != connect.CodeNotFound {
 		return unheard
 	}
@@ -111,6 +113,9 @@ func (s service) checkPlannedNames(ctx context.Context, cmd state.Command) error
 // startDrain begins a drain, or finds the one that the request began. It calls found on the log's thread if there is one.
 func (s service) startDrain(ctx context.Context, req *perchv1.DrainRequest, found func(*state.Machine, *state.Drain)) (state.Outcome, error) {
 	cmd, err := s.drainCommand(ctx, req)
+	if err == nil {
+		err = s.checkPlannedNames(ctx, cmd)
+	}
 	if err != nil {
 		return state.Outcome{}, err
 	}

@@ -22,6 +22,9 @@ var moveMethods = [...]perchv1.MoveMethod{
 
 func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.DrainRequest]) (*connect.Response[perchv1.CheckDrainResponse], error) {
 	cmd, err := s.drainCommand(ctx, call.Msg)
+	if err == nil {
+		_, err = s.findUnheardName(ctx, cmd)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -126,8 +126,19 @@ func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.R
 		op.Seed = issuer.Sum()
 	}
 	// An earlier version takes a repeat for another request with the same id. So it gets an id that no other request can have.
-	if id, _, _ := rpc.CutDate(call.Msg.RequestId); !op.Repeatable && id != "" {
-		call.Msg.RequestId = fmt.Sprintf("%x", state.KeyOf(fmt.Sprintf("%q %q %v", id, op.Name, op.Force))) + call.Msg.RequestId[len(id):]
+	if id, _, _ := rpc.CutDate(call.Msg.RequestId); id != "" {
+		early := fmt.Sprintf("%x", state.KeyOf(fmt.Sprintf("%q %q %v", id, op.Name, op.Force)))
+		err := s.inspect(ctx, func(time.Time) error {
+			if _, remembered := s.core.Machine.Outcome(state.KeyOf(early)); remembered { // the version may have risen since
+				op.Repeatable = false
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		} else if !op.Repeatable {
+			call.Msg.RequestId = early + call.Msg.RequestId[len(id):]
+		}
 	}
 	cmd, err := command(ctx, call.Msg, op)
 	if err != nil {

@@ -12,9 +12,10 @@ const admitPatience = 2 * time.Second
 
 // admission holds single moves until the scheduler has room for them and a router serves.
 type admission struct {
-	held    []heldCall // oldest first
-	musters []*muster
-	recheck timer.Timer
+	held     []heldCall // oldest first
+	musters  []*muster
+	inquests []*inquest
+	recheck  timer.Timer
 }
 
 type heldCall struct {
@@ -36,6 +37,7 @@ func (l *leader) hold(now time.Time, queue *[]heldCall, c *call) {
 // admit proposes the requests that may begin.
 func (l *leader) admit(now time.Time) {
 	l.endMusters(now)
+	l.endInquests(now)
 	if len(l.held) > 0 {
 		routed, refusal := l.MayMove(now), tooManyMoves
 		if !routed {

@@ -77,11 +77,13 @@ func (l *leader) start(now time.Time, c *call) {
 		l.finish(now, c, lacksNotice(l.strayRouter()), nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
-	case !l.vet(now, c), l.muster(now, c):
+	case !l.vet(now, c), l.muster(now, c), l.openInquest(now, c):
 	case cmd.BeginsMove():
 		l.hold(now, &l.held, c)
 	case mayNeedNotice(cmd.Op()):
 		l.awaitNotice(now, c)
+	case reopens(cmd.Op()):
+		l.reopen(c)
 	default:
 		l.enqueueCall(now, c)
 	}
@@ -191,6 +193,9 @@ func (l *leader) abandon(now time.Time) {
 	}
 	for _, m := range l.musters {
 		l.finish(now, m.call, state.Outcome{}, replica.ErrNotLeader)
+	}
+	for _, q := range l.inquests {
+		l.finish(now, q.call, state.Outcome{}, replica.ErrNotLeader)
 	}
 	var waiting []*call
 	for e := l.pending.Front(); e != nil; e = e.Next() {

@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/wire"
 	"perch.example/perch/tests/known"
 )
 
@@ -27,29 +25,4 @@ func TestADeadlineCountsAllOfALongOutage(t *testing.T) {
 		symptom = fmt.Errorf("%v is left, and not 5 minutes", left)
 	}
 	known.Fails(t, "deadline-misses-a-long-outage", symptom)
-}
-
-// relayWatch notes the nodes that are asked to pass something on.
-type relayWatch struct {
-	*rig
-	asked map[addr.Locator]bool
-}
-
-func (w relayWatch) Send(to addr.Locator, m wire.Message) {
-	if _, ok := m.(*wire.Relay); ok {
-		w.asked[to] = true
-	}
-	w.rig.Send(to, m)
-}
-
-func TestNoHostIsCalledUnreachableWhileAnotherMayReachIt(t *testing.T) {
-	r := newRig(t, 60, 60)
-	w := relayWatch{r, make(map[addr.Locator]bool)}
-	r.sender, r.hosts[0].down = w, true
-	r.until(time.Minute, func() bool { return r.m.HostNamed("h0").Unreachable })
-	var symptom error
-	if len(w.asked) < len(r.hosts)-1 {
-		symptom = fmt.Errorf("only %d other hosts were tried", len(w.asked))
-	}
-	known.Fails(t, "reachable-host-is-called-unreachable", symptom)
 }

@@ -81,6 +81,7 @@ type link struct {
 	tries       int       // how often it has been asked since
 	silent      bool
 	unreachable bool
+	search      relaySearch
 	rechecked   time.Time
 	shunned     time.Time // until
 	recording   bool      // a Progress is on its way through the log
@@ -212,6 +213,9 @@ func (l *leader) send(now time.Time, k *link) {
 	if k.unreachable { // if only its answers are lost, nothing else would tell it
 		l.sender.Send(h.Locator, &wire.Hello{Incarnation: k.incarnation, Verdict: wire.Unheard})
 	}
+	if k.search.left > 0 {
+		l.searchOn(now, k, *m)
+	}
 	k.tries++
 	l.timers.Advance(&k.timer, now.Add(l.jitter(k.wait)))
 }
@@ -220,7 +224,7 @@ func (l *leader) send(now time.Time, k *link) {
 func (l *leader) heard(now time.Time, k *link, r *wire.Report) {
 	h := k.host
 	k.heard, k.quiet, k.asked, k.silent = now, r.Quiet, time.Time{}, false
-	k.tries, k.unreachable = 0, false
+	k.tries, k.unreachable, k.search = 0, false, relaySearch{}
 	l.gatewayAnswered(now, h.Locator)
 	if h.Unreachable {
 		k.wait = firstRetry

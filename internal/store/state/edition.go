@@ -102,6 +102,7 @@ var sections = []func(*Machine) section{
 	freezeAbandoned,
 	freezeMembership,
 	freezeTenancy,
+	freezeAttested,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.
@@ -119,6 +120,8 @@ func (im *image) codeSections(c *codec) {
 	n := len(im.sections)
 	if c.edition == edition2 {
 		n = edition2Sections
+	} else if a, is := im.sections[n-1].(*attested); is && (*a == 0 || c.edition < edition4) {
+		n-- // so that builds which lack it can read the rest
 	}
 	if number(c, &n); n > len(im.sections) {
 		c.in.Failf("%d sections, where this build knows %d", n, len(im.sections))

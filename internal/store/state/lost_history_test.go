@@ -298,24 +298,6 @@ func TestARestoreRevivesNoEndedPeering(t *testing.T) {
 	}
 }
 
-func TestAHostThatRemembersAPeeringKeepsIt(t *testing.T) {
-	for _, late := range []bool{false, true} {
-		lost := newWorld(t, 2)
-		lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
-		account := lost.account(1)
-		account.Peerings = lost.Peerings()
-		w := lost.branch(0)
-		w.register(0)
-		if w.amending = true; late {
-			w.must(&Reopen{LeaveSilent: true}, Committed)
-		}
-		w.rejoin(locator(1), account)
-		if w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) != 1 {
-			t.Errorf("the peering is gone (the host is late: %v)", late)
-		}
-	}
-}
-
 func TestARestoredStoreTakesNoNewTenantWhileAHostIsAwaited(t *testing.T) {
 	creation := func(tenant addr.Tenant) Op { return &Create{Groups: []Group{{Kind: kind, Count: 1, Tenant: tenant}}} }
 	backup := newWorld(t, 1)
@@ -369,5 +351,47 @@ func TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate(t *testing.
 	}
 	if e.m.Admits(Credential{}, machineAt(2, 1).AddrPort().Addr()) == nil {
 		t.Error("host.pem still works there")
+	}
+}
+
+// restoredWithAPeering returns a closed store whose first host has rebooted, and a function that has its second rejoin.
+func restoredWithAPeering(t *testing.T) (w *world, rejoin func()) {
+	lost := newWorld(t, 2)
+	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+	account := lost.account(1)
+	account.Peerings = lost.Peerings()
+	w = lost.branch(0)
+	w.register(0)
+	w.amending = true
+	return w, func() { w.rejoin(locator(1), account) }
+}
+
+func TestAHostThatRemembersAPeeringKeepsIt(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		w, rejoin := restoredWithAPeering(t)
+		if rejoin(); reboots {
+			w.register(1)
+		}
+		if w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) != 1 {
+			t.Errorf("the peering is gone (the host has since rebooted: %v)", reboots)
+		}
+	}
+}
+
+func TestALateHostRevivesNoPeeringThatReopeningEnded(t *testing.T) {
+	w, rejoin := restoredWithAPeering(t)
+	w.must(&Reopen{LeaveSilent: true}, Committed)
+	if rejoin(); len(w.Peerings().Pairs) > 0 {
+		t.Error("the tenants are peered again")
+	}
+}
+
+func TestARevocationSwitchesOffEveryHostOfACertificateThatItEnds(t *testing.T) {
+	w := &world{Machine: Founded(), t: t, amending: true}
+	w.enrol("first", locator(0), Credential{"first", 5})
+	w.enrol("second", locator(0)+1, Credential{"second", 6})
+	w.enrol("far", locator(1), Credential{"second", 6})
+	if w.must(&Revoke{Name: "first", Seed: 1}, Committed); !w.HostNamed("far").Off {
+		t.Error("a host that is cut off is listed as active")
 	}
 }

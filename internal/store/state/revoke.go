@@ -127,6 +127,9 @@ func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
 			hosts = append(hosts, h)
 		}
 	}
+	if m.amended {
+		hosts = m.withFellowsOf(hosts)
+	}
 	return name, hosts
 }
 

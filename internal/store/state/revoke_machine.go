@@ -74,3 +74,10 @@ func (op *Revoke) withMembersOf(m *Machine, names []string, hosts []*Host) []str
 	slices.Sort(names)
 	return without(slices.Compact(names), "")
 }
+
+// withFellowsOf adds the hosts that have one of the same certificates, at any address, since they are cut off too.
+func (m *Machine) withFellowsOf(hosts []*Host) []*Host {
+	return slices.DeleteFunc(slices.Clone(m.hosts), func(other *Host) bool {
+		return !slices.ContainsFunc(hosts, func(h *Host) bool { return h == other || !other.Off && h.Member != "" && h.Member == other.Member })
+	})
+}

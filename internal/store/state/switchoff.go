@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 )
 
 // SwitchOff is the scheduler's statement that a host is switched off, or all that More names. It is refused
@@ -76,10 +77,23 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 		case op.IfEmpty && h.Uncounted != 0:
 			return uncounted(h)
 		case op.IfSilent && !h.Unreachable:
-			return Refusal(WrongState, "host %q is not known to be silent: it answered the store when last asked", h.Name)
+			return NotSilent(h)
 		}
 	}
 	return m.switchOffAll(hosts)
+}
+
+// NotSilent refuses a SwitchOff that demands a host's silence.
+func NotSilent(h *Host) Outcome {
+	return Refusal(WrongState, "host %q is not known to be silent: it answered the store when last asked", h.Name)
+}
+
+// AtRisk returns those of its hosts that may have something to lose.
+func (op *SwitchOff) AtRisk(m *Machine) []*Host {
+	hosts, _ := op.hosts(m) // the log gives the refusal
+	return slices.DeleteFunc(slices.Clone(hosts), func(h *Host) bool {
+		return op.IfEmpty || h.Off || h.load()+len(h.checkpoints) == 0 && h.Uncounted == 0
+	})
 }
 
 // switchOffAll counts the tasks that are lost, and those whose moves have yet to tell.

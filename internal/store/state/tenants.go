@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -210,6 +209,9 @@ func (m *Machine) adoptPeerings(s peering.Set) {
 		m.setPeerings(s)
 		m.tellPeerings(m.hosts...)
 	}
+	if m.Closed() && len(m.tenancy.peerings.Pairs) > 0 {
+		m.attested = attested(m.Timeline())
+	}
 }
 
 // MayLackPeerings reports whether a host that has applied so many orders may have others than the store.
@@ -217,26 +219,6 @@ func (m *Machine) MayLackPeerings(h *Host, applied uint64) bool {
 	pending := h.orders[h.findOrder(applied+1):]
 	unsure := m.tenancy.peerings.Version != 0 && (h.Uncounted != 0 || m.Closed())
 	return !h.Off && (unsure || slices.ContainsFunc(pending, func(o order) bool { return o.op == wire.OpPeerings }))
-}
-
-// peeringsInDoubt reports whether a closed store has peerings that no host of the lost history has borne out.
-func (m *Machine) peeringsInDoubt() bool {
-	rejoined := func(h *Host) bool { return !h.Off && h.Uncounted == 0 && h.Incarnation < uint64(m.Timeline()) }
-	return m.Closed() && len(m.tenancy.peerings.Pairs) > 0 && !slices.ContainsFunc(m.hosts, rejoined)
-}
-
-// endPeerings ends them all, and says which they were. The version goes back, so that a host which turns up with them
-// still brings them back.
-func (m *Machine) endPeerings() (detail string) {
-	s := m.tenancy.peerings
-	names := make([]string, len(s.Pairs))
-	for i, pair := range s.Pairs {
-		a, b := pair.Tenants()
-		names[i] = fmt.Sprintf("%v with %v", m.tenants[a], m.tenants[b])
-	}
-	m.change(feed.PeeringsChanged, 0, 0, 0)
-	m.setPeerings(peering.Set{Version: s.Version - 1})
-	return "no host remembers whether these peerings still stood, so they are ended; make those that you want again with `perch tenant peer`: " + strings.Join(names, ", ")
 }
 
 // DoubtsTenant refuses a request that brings a new tenant while a host is awaited, which may know another with its hash.

@@ -228,10 +228,11 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 			m.uncounted, m.Uncounted()[0].Name)
 	}
 	o := Outcome{Status: Committed}
-	if m.amended && m.peeringsInDoubt() {
+	if m.amended && m.Closed() && len(m.tenancy.peerings.Pairs) > 0 {
 		o.Detail = m.endPeerings()
 	}
 	if m.Closed() {
+		m.attested = 0
 		m.change(feed.StoreReopened, 0, 0, 0)
 		m.tellPeerings(m.hosts...)
 	}
@@ -246,7 +247,7 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 	return o
 }
 
-func (*Reopen) amends(m *Machine) bool { return m.edition >= edition4 }
+func (*Reopen) amends(m *Machine) bool { return m.edition >= edition4 && m.peeringsInDoubt() }
 
 // countUnknown comes before each change. The unknown tasks are counted from the reopening on, after which they only dwindle.
 func (m *Machine) countUnknown(c feed.Change) {
