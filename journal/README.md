@@ -105,6 +105,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [kernel-and-cni](kernel-and-cni.md) | What Perch assumes of UDP, TUN and CNI, and where that was wrong |
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
 | [weakened-checks](weakened-checks.md) | A verdict on each check that had come to ask less |
+| [manual-disagreements](manual-disagreements.md) | Where two pages differed about the store, and which was right |
 | [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |
 | [judging-a-run](judging-a-run.md) | How a run is judged |
 | [real-sockets-bench](real-sockets-bench.md) | Measuring a drain of real sockets |

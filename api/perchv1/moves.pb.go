@@ -1413,7 +1413,7 @@ func (x *HostJoined) GetHost() string {
 	return ""
 }
 
-// The host was uncordoned, and is not safe. The drain empties the others, and ends as aborted.
+// The host was uncordoned once it was empty, and is not safe. The drain empties the others, and ends as aborted.
 type HostWithdrawn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`

@@ -30,7 +30,7 @@ const (
 	Outcome_OUTCOME_COMMITTED Outcome = 1
 	// The move began and was undone. The task still runs on its source.
 	Outcome_OUTCOME_ABORTED Outcome = 2
-	// The move began and no copy of the task is left.
+	// The move began, and no copy of the task may run. A host may keep its checkpoint.
 	Outcome_OUTCOME_LOST Outcome = 3
 	// This call changed nothing and never will.
 	Outcome_OUTCOME_REFUSED Outcome = 4
