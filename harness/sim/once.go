@@ -101,9 +101,3 @@ func (g countingGuest) Whole() bool { return g.Guest.(agent.Revivable).Whole() }
 
 // Revive implements agent.Revivable.
 func (g countingGuest) Revive(now time.Time) { g.Guest.(agent.Revivable).Revive(now) }
-
-// Withhold implements agent.Withholder.
-func (g countingGuest) Withhold() bool { return g.Guest.(agent.Withholder).Withhold() }
-
-// Disclose implements agent.Withholder.
-func (g countingGuest) Disclose(now time.Time) { g.Guest.(agent.Withholder).Disclose(now) }

@@ -10,7 +10,6 @@ type (
 	Assessed    = handoff.Assessed
 	Guest       = handoff.Guest
 	Revivable   = handoff.Revivable
-	Withholder  = handoff.Withholder
 	Done        = handoff.Done
 	StateWriter = handoff.StateWriter
 	StateReader = handoff.StateReader

@@ -46,8 +46,10 @@ type rig struct {
 	linkFree time.Time
 	// mtu is that of every host's link.
 	mtu int
-	// unread says that tasks have messages unread when they freeze.
-	unread bool
+	// revivable says that frozen copies can be kept as checkpoints.
+	revivable bool
+	// resume, if set, stands in for each task's Resume.
+	resume func(now time.Time, done Done)
 	// outside is what was sent to the store and the routers.
 	outside []envelope
 }
@@ -72,7 +74,6 @@ type rigHost struct {
 type rigGuest struct {
 	rig         *rig
 	port        *Port
-	withheld    bool
 	state       []byte
 	running     bool
 	refused     bool // it has been given a packet back
@@ -261,6 +262,10 @@ func (g *rigGuest) Restore(_ context.Context, now time.Time, state StateReader, 
 }
 
 func (g *rigGuest) Resume(now time.Time, done Done) {
+	if g.rig.resume != nil {
+		g.rig.resume(now, done)
+		return
+	}
 	g.running = true
 	done(now, nil)
 }

@@ -1,22 +1,28 @@
-# A revived checkpoint delivered a message again
+# A revived checkpoint delivers a message again (open)
 
 **Found by** an independent check of clients' records, after the release.
 
-**How it showed.** A Go task moved with an unread message. Its target read it, and died before the source heard that it ran. After `perch task restart --from-checkpoint` the source's copy got the same message.
+**How it shows.** A Go task moves with an unread message. Its target reads it, and dies before the source hears that it runs. After `perch task restart --from-checkpoint` the source's copy gets the same message.
 
-**Cause.** Both copies hold what was acknowledged and unread at the freeze, and a revival delivers that. The same held the other way round, for a source that thawed its task after the target had restored it.
+**Cause.** Both copies hold what was acknowledged and unread at the freeze, and a revival delivers that. The same holds the other way round, for a source that thaws its task after the target has restored it.
 
-**Fix.** The copy that runs withholds those streams, and claims them from the other host. That host yields once its own copy can never be revived. The store's closing of the move does as well, so a peer that is dead, or of 0.5, needs to say nothing.
-The claim is a flag that 0.5 ignores, and the answer goes only to a host that has claimed.
+**Attempt, undone.** The copy that ran withheld those streams until the other host had yielded its copy, or the store had closed the move. That cured the script, and an independent test of streams then found four regressions.
 
-| Considered, and not built | Why |
+| Script | What the attempt did |
 |---|---|
-| Drop unread messages at a revival | It loses acknowledged data whenever the target dies before it runs. The source receives the same packets in both cases. |
-| Wait for the store alone | Every such stream would stall while the store has no majority. |
-| Keep the whole task frozen until then | The other copy is needed if this one fails to resume. |
+| `unread-message-costs-the-last-checkpoint` | A target yielded its copy to a source that then died, though nobody had read anything. That is lost data. |
+| `withheld-message-follows-a-new-copys` | A task heard a peer's old epoch after its new one. |
+| `dead-target-stalls-a-stream-without-a-majority` | A stream waited for as long as the majority was away: 8 s, against 24 ms. |
+| `move-from-0-5-stalls-a-stream-without-a-majority` | The same with no host failing, since 0.5 never yields. |
 
-**Tests.** `TestUnreadMessagesReachExactlyOneCopy`, `TestACommitDisclosesUnreadMessages`, `TestWithheldMessagesWaitAndThenComeAheadOfAnyError`, and the script `checkpoint-delivers-a-message-again`.
-That script now accepts a restart that is refused for want of a checkpoint, and asks for exactly one delivery where it allowed none.
+Each is worse than a repeat after a restart that warns of repeated work. They now guard against another such attempt.
 
-**Cost.** A stream with unread data waits one round trip between the hosts after the resume, and each resume looks at every stream. Neither was timed. If the other host is silent, the stream waits for the store, and so for a majority.
-No design avoids that: the silent host may be alive, with a majority that is about to revive its copy.
+**Why no fix keeps every promise.** Take a running copy whose other host is silent, and which reaches no majority. Either that host is dead, or it is alive beside a majority that is about to revive its copy, and the two look the same.
+In the first case the message is due within 2 s, so the copy reads it in both. The reviving host in turn receives the same packets whether or not the other read before it fell silent.
+So it repeats the message in one case, or loses an acknowledged one in the other.
+
+**Test.** The script `checkpoint-delivers-a-message-again`, which is expected to fail. It cuts the target off as the task resumes, so a checkpoint is always revived.
+It failed 6 of 6 runs before the attempt, and held 6 of 6 with it. Its agents are built from `$PERCH_SOURCE`: with the attempt's source and an older binary it held too, which had looked like a weak trigger.
+
+**The record's checker** once reported that a stream reached two copies: message 1 at epoch 1, and message 35 at epoch 2. At that time it also rejected a checkpoint's first and only delivery, [wrongly](../record-checker-reviewed.md).
+This bug would have broken the check of order as well, and only the one line was reported. So that false alarm is the likelier cause, but the record is gone.

@@ -146,7 +146,6 @@ func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 			k.failed(now, mv.task, errNeverArrived)
 		}
 		k.forget(now, mv)
-		k.disclose(now, mv)
 	}
 	k.moves, k.count, k.reporter.failed = nil, nil, nil
 	k.reporter.counted, k.reporter.final = uint64(version), false

@@ -42,7 +42,7 @@ func (k *Keeper) canSetAside(t *task) bool {
 
 // setAside takes a move's copy from its task and makes it a checkpoint, if it can be one.
 func (k *Keeper) setAside(mv *move) {
-	if t := mv.task; k.canSetAside(t) && !mv.yielded {
+	if t := mv.task; k.canSetAside(t) {
 		k.addCheckpoint(&checkpoint{task: t, move: mv.id, atTarget: mv.in != nil, reserves: true, cold: mv.cold})
 	}
 }

@@ -40,7 +40,6 @@
 //
 // Neither host destroys the last whole copy. The source's stays frozen until the task runs on the target, and the
 // target's if the source is gone. Such a checkpoint runs only on the store's order, under a later epoch.
-// Messages that both copies hold are withheld from the one that runs, until the other can no longer be revived.
 //
 // # Room
 //

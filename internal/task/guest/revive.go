@@ -11,15 +11,3 @@ func (g *guest) Revive(time.Time) {
 		g.streams.Renew(g.port.Epoch())
 	}
 }
-
-// Withhold implements agent.Withholder.
-func (g *guest) Withhold() bool { return g.streams != nil && g.streams.Withhold() }
-
-// Disclose implements agent.Withholder.
-func (g *guest) Disclose(now time.Time) {
-	if g.phase == running {
-		g.begin(now)
-		g.streams.Disclose()
-		g.finish()
-	}
-}

@@ -52,8 +52,6 @@ type Endpoint struct {
 	segments int
 	assembly *assembly // nil until a large message comes
 
-	withholding *withholding // nil but between Withhold and Disclose
-
 	peers   index[peer]
 	opening index[struct{}] // dialed here, and not yet answered
 	seen    index[struct{}] // accepted here, above their dialer's floor

@@ -1,10 +1,12 @@
-// lab NAME LOCATOR: an agent whose tasks pause their streams. On "b" they read one message, and crash.
+// lab NAME LOCATOR: an agent whose tasks pause their streams. On any but "a" they read one message, and crash.
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
@@ -16,23 +18,31 @@ type task struct {
 	env *host.Env
 }
 
-func (task) Accept(s *host.Stream)      { s.Pause(); fmt.Println("accepted") }
-func (task) Closed(*host.Stream, error) { fmt.Println("closed") }
+func (t task) Accept(s *host.Stream)      { s.Pause(); fmt.Println("accepted", t.env.ID()) }
+func (t task) Closed(*host.Stream, error) { fmt.Println("closed", t.env.ID()) }
 
 func (t task) Resume() {
-	if os.Args[1] != "b" {
+	if os.Args[1] == "a" {
 		return
+	}
+	for fmt.Println("resuming"); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat("resume-" + os.Args[1]); err == nil {
+			break
+		}
 	}
 	if os.Getenv("CONTROL") != "" {
 		os.Exit(1)
+	}
+	if os.Args[1] == "b" { // which may rightly be given nothing
+		time.AfterFunc(time.Second, func() { os.Exit(1) })
 	}
 	for s := range t.env.Streams() {
 		s.Unpause()
 	}
 }
 
-func (t task) Message(*host.Stream, []byte) {
-	if fmt.Println("got epoch", t.env.Epoch(), "on", os.Args[1]); os.Args[1] == "b" {
+func (t task) Message(_ *host.Stream, msg []byte) {
+	if fmt.Printf("got %s at epoch %d on %s\n", bytes.TrimSpace(msg), t.env.Epoch(), os.Args[1]); os.Args[1] != "a" {
 		os.Exit(1)
 	}
 }
