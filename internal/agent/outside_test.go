@@ -69,21 +69,6 @@ func TestAParkedPacketOutlivesItsTask(t *testing.T) {
 	}
 }
 
-func TestAGatewayForIPv6LeavesIPv4Unserved(t *testing.T) {
-	r := newRig(t)
-	asked, got := []netip.Addr{netip.MustParseAddr("64:ff9b::192.0.2.9"), netip.MustParseAddr("2001:db8::9")}, []netip.Addr(nil)
-	r.hosts[hostC].guests[peer.ID].port.Unserved(r.now, asked, func(_ time.Time, unserved []netip.Addr) { got = unserved })
-	for range 20 {
-		for _, router := range []addr.Locator{router1, router2} {
-			r.inject(router, hostC, &wire.Gateways{List: []wire.Gateway{{At: hostA, Tasks: []addr.ID{mover.ID}, Prefixes: []netip.Prefix{netip.MustParsePrefix("2000::/3")}}}})
-		}
-		r.run(10 * time.Millisecond)
-	}
-	if !slices.Equal(got, asked[:1]) {
-		t.Errorf("%v are unserved", got)
-	}
-}
-
 func TestPacketsWaitForTheGatewaysAndLeaveASilentOne(t *testing.T) {
 	r, heard := withGateways(t)
 	chosen, times := heard("first")

@@ -1,13 +1,13 @@
-# `AI_ADDRCONFIG` puts an unreachable IPv4 address first (open for `/etc/hosts`)
+# `AI_ADDRCONFIG` puts an unreachable IPv4 address first (open)
 
 **Found by** an independent test of the fix for `ipv4-client-finds-no-name-with-addrconfig`, which caused it.
 
-**How it showed.** Behind a gateway for IPv6 alone, a client that tries only the first address of a name with both kinds gets ENETUNREACH (`addrconfig-client-picks-unreachable-ipv4`).
+**How it showed.** Behind a gateway for IPv6 alone, a client that tries only the first address of a name with both kinds gets ENETUNREACH (`addrconfig-client-picks-unreachable-ipv4` for `/etc/hosts`, and `lookup-puts-unreachable-ipv4-first` for DNS).
 
 **Cause.** A task has default routes of both families, whatever gateways pass, and glibc prefers IPv4 to a global address that it would call from a unique local one.
 In 0.5 the flag hid that, by hiding all IPv4.
 
-**Attempt.** Make loopback's peer the task's alias, and deprecate it, so that glibc sorts IPv4 last. The order, in a namespace set up by hand like a task's:
+**First attempt.** Make loopback's peer the task's alias, and deprecate it, so that glibc sorts IPv4 last. The order, in a namespace set up by hand like a task's:
 
 | Loopback | Without the flag | With it |
 |---|---|---|
@@ -17,13 +17,12 @@ In 0.5 the flag hid that, by hiding all IPv4.
 
 That only moves the harm, to clients without the flag behind a gateway for IPv4 alone, which get the right address first in 0.5. It was not kept.
 
-**Fix, for DNS.** A resolver sorts last an address to which there is no route. So before the agent hands over an answer, it gives each IPv4 address in it that no gateway passes a `throw` route, for a second.
-No move copies those, and the next agent clears any that are left. Addresses that go by another interface are left alone.
+**Second attempt, undone.** A resolver sorts last an address to which there is no route. So before the agent handed over an answer, it gave each IPv4 address in it that no gateway passes a `throw` route, for a second.
+That cured the script for DNS. An independent test of sockets and gateways then found it worse than the bug.
 
-Two other designs were not built. Routes that always follow the gateways would make every idle host ask the routers. Leaving such records out of the answer would be a wrong answer.
+- A task whose firewall redirects outside addresses to its own proxy made 0 of 10 connections by name, since `connect` fails before the firewall sees it (`lookup-breaks-a-tasks-transparent-proxy`).
+  Any cure by routes has that fault: the gateways do not tell what a task can reach.
+- A move to another agent of the machine, and the first one's death, left the route for good (`move-then-crash-leaves-an-address-unreachable`).
+- With 25 fresh addresses in each answer, the agent served 156 lookups a second where 0.5 served 481, for ten times the CPU. That was one run, on a busy machine.
 
-**Tests.** `lookup-puts-unreachable-ipv4-first`, which failed before, `TestAGatewayForIPv6LeavesIPv4Unserved`, `TestADeadEndDoesNotLast` and `TestTheAgentsDeadEndsAreNotCopied`.
-
-**Cost.** On an idle host such a lookup waits for the routers to name the gateways, for 0.2 s at most, as the first packet did before. A new gateway may go unused for those addresses for 1.25 s.
-
-**What is left.** The agent does not see a name from `/etc/hosts` or another resolver, so the first script still fails.
+Leaving such records out of the answer was not built. It would be a wrong answer, and would break that proxy too.

@@ -3,7 +3,6 @@ package handoff
 import (
 	"context"
 	"io"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -190,12 +189,6 @@ func (p *Port) Parked() bool { return p.task.slot.Parked() }
 // task runs. Neither keeps the other's bytes.
 func (p *Port) AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte)) {
 	p.task.slot.AskDNS(now, query, answer)
-}
-
-// Unserved finds the outside addresses that no gateway passes for the task, as far as the routers soon tell. It calls
-// answer as AskDNS does, and perhaps at once.
-func (p *Port) Unserved(now time.Time, outsiders []netip.Addr, answer func(now time.Time, unserved []netip.Addr)) {
-	p.task.slot.Unserved(now, outsiders, answer)
 }
 
 // Reserve counts packets that the guest holds against the host's limit on held ones, and reports whether they fit.

@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"net/netip"
 	"time"
 
 	"perch.example/perch/addr"
@@ -67,7 +66,6 @@ type Slot interface {
 	Congestion(now time.Time, to addr.ID) time.Duration
 	// Parked reports whether packets of the task wait for the routers to name the gateways.
 	Parked() bool
-	Unserved(now time.Time, outsiders []netip.Addr, answer func(now time.Time, unserved []netip.Addr))
 	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))
 	Timers() *timer.Heap
 }

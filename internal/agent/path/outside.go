@@ -34,26 +34,6 @@ func (p *parked) add(payload []byte) {
 
 func (t *slot) Parked() bool { return t.parked != nil }
 
-// Unserved implements handoff.Slot.
-func (t *slot) Unserved(now time.Time, outsiders []netip.Addr, answer func(time.Time, []netip.Addr)) {
-	l, began := t.lane, now
-	var look timer.Timer
-	look.Fire = func(now time.Time) {
-		settled := true
-		unserved := slices.DeleteFunc(slices.Clone(outsiders), func(a netip.Addr) bool {
-			to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, t.tenant, a)
-			settled = settled && (final || to != 0)
-			return to != 0 || !final
-		})
-		if waited := now.Sub(began); !settled && waited < maxWait {
-			l.timers.Set(&look, now.Add(max(parkPoll, waited/4)))
-		} else if t.state == running {
-			answer(now, unserved)
-		}
-	}
-	look.Fire(now)
-}
-
 // sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
 // It returns the gateway's task, or zero if the payload has not left yet.
 func (t *slot) sendOutside(now time.Time, payload []byte) addr.ID {

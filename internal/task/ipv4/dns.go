@@ -52,20 +52,3 @@ func (t *Aliases) Ask(query []byte) (sent []byte, reply func(answer []byte) []by
 		return answer
 	}
 }
-
-// DeadEndProtocol marks the routes of netns.DeadEnds. Linux gives the number no meaning.
-const DeadEndProtocol = 112
-
-// Outside returns the outside IPv4 addresses in a DNS answer, as they travel in IPv6.
-func Outside(answer []byte) (addresses []netip.Addr) {
-	var m dns.Msg
-	_ = m.Unpack(answer) // which leaves what it could read
-	for _, record := range m.Answer {
-		if short, ok := record.(*dns.A); ok {
-			if a, ok := netip.AddrFromSlice(short.A.To4()); ok && isOutside(a) {
-				addresses = append(addresses, embed(a))
-			}
-		}
-	}
-	return addresses
-}

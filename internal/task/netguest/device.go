@@ -28,7 +28,6 @@ type device struct {
 	index     int          // in its namespace, if it has a stack
 	routes    io.Closer    // likewise
 	widener   ipv4.Widener // belongs to whoever reads the device
-	deadEnds  netns.DeadEnds
 
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused
@@ -37,7 +36,6 @@ type device struct {
 	gone      bool           // it has been closed, or is about to be
 	explained pace.Allowance // of ICMP errors
 	sorter    ipv4.Sorter
-	resolving int // answers that wait for deadEnds
 
 	offLoop sync.RWMutex // keeps fd open for its users off the loop
 	closed  bool

@@ -2,20 +2,15 @@ package netguest
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 )
 
 const dnsPort = 53
-
-// maxResolving bounds the work that a task's lookups leave waiting off its lane.
-const maxResolving = 64
 
 // askResolver handles a packet for addr.Resolver, which serves DNS over UDP and refuses all else.
 func (d *device) askResolver(now time.Time, packet []byte, o offload) Drop {
@@ -28,31 +23,9 @@ func (d *device) askResolver(now time.Time, packet []byte, o offload) Drop {
 	return split(packet, o, true, func(p []byte, _ bool) {
 		query, reply := d.aliases.Ask(p[ipHeader+atUDPEnd:])
 		d.port.AskDNS(now, query, func(now time.Time, answer []byte) {
-			payload := pack(dnsPacket(d.ID, port, reply(answer)), false)
-			d.port.Unserved(now, ipv4.Outside(answer), func(now time.Time, unserved []netip.Addr) { d.resolved(now, payload, unserved) })
+			d.deliver(now, addr.Resolver, pack(dnsPacket(d.ID, port, reply(answer)), false))
 		})
 	})
-}
-
-// resolved delivers an answer, once the task's kernel knows which of its addresses lead nowhere.
-func (d *device) resolved(now time.Time, payload []byte, unserved []netip.Addr) {
-	if len(unserved) == 0 || d.Machine || d.resolving == maxResolving {
-		d.deliver(now, addr.Resolver, payload)
-		return
-	}
-	for i, embedded := range unserved {
-		unserved[i] = d.aliases.Show(embedded)
-	}
-	a := d.Attachment
-	d.resolving++
-	go func() {
-		_ = d.deadEnds.Add(a, unserved) // at worst the task tries those first
-		d.runtime.cfg.Enter(func(now time.Time) {
-			if d.resolving--; d.flowing() {
-				d.deliver(now, addr.Resolver, payload)
-			}
-		})
-	}()
 }
 
 func dnsPacket(to addr.ID, port uint16, reply []byte) []byte {

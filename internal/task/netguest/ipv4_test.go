@@ -374,25 +374,6 @@ func TestIPv4RoutesComeBackAfterAnAddressIsRemoved(t *testing.T) {
 	})
 }
 
-func TestADeadEndDoesNotLast(t *testing.T) {
-	task, _ := wiredPair(t)
-	const show = "ip -4 route show type throw"
-	task.check(task.deadEnds.Add(task.Attachment, []netip.Addr{netip.MustParseAddr("192.0.2.9")}))
-	task.until(func() error {
-		if task.shell(show) != "" {
-			return unix.EAGAIN
-		}
-		return nil
-	})
-	task.shell(fmt.Sprint("ip route add throw 192.0.2.9 protocol ", ipv4.DeadEndProtocol))
-	task.check(task.close())
-	fd, err := task.OpenDevice()
-	task.check(err)
-	if task.keep(fd); task.shell(show) != "" {
-		t.Error("the next agent has left it")
-	}
-}
-
 func TestTheNextAgentLeavesDeletedRoutesDeleted(t *testing.T) {
 	task := wiredTask(t, self)
 	task.shell("ip -4 route flush dev perch0; ip -6 route flush dev perch0")

@@ -332,7 +332,7 @@ func (a *Attachment) openDevice(group, epoch uint32, offered *os.File) (fd int, 
 			fd, err = Duplicate(offered)
 			return err
 		}
-		if err := cmp.Or(a.routeIfBare(link), clearDeadEnds()); err != nil {
+		if err := a.routeIfBare(link); err != nil {
 			return err
 		}
 		if fd, err = openTUN(name, 0); errors.Is(err, unix.EBUSY) {

@@ -157,10 +157,3 @@ func TestAddressLabelsAndProxyNeighboursAreCopied(t *testing.T) {
 		t.Errorf("%v\nbefore:\n%safter:\n%s", err, before, after)
 	}
 }
-
-func TestTheAgentsDeadEndsAreNotCopied(t *testing.T) {
-	_, after, err := copied(t, "ip route add throw 192.0.2.9 protocol 112; ip route add throw 192.0.2.8", "ip route show type throw", 5, 6)
-	if err != nil || strings.Contains(after, "192.0.2.9") || !strings.Contains(after, "192.0.2.8") {
-		t.Errorf("%v\nafter:\n%s", err, after)
-	}
-}

@@ -9,14 +9,12 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/task/ipv4"
 )
 
 const (
 	loopbackIndex = 1
 	// These are offsets in struct rtmsg. A routing rule's header is as long.
-	atTable, atProtocol, atType, atFlags = 4, 5, 7, 8
+	atTable, atProtocol, atFlags = 4, 5, 8
 	// nextHopID is RTA_NH_ID.
 	nextHopID = 30
 	// userHZ is the unit of the time that a route has left.
@@ -55,12 +53,11 @@ func readRouting(device int) (own []message, err error) {
 	return append(own, slices.DeleteFunc(rules, func(m message) bool { return !m.isIP() && m.isStandard() })...), nil // not every kernel routes multicast
 }
 
-// travels leaves out other interfaces' routes, the agent's dead ends, and those that IPv6 makes in its own time for an address or a link.
+// travels leaves out other interfaces' routes, and those that IPv6 makes in its own time for an address or a link.
 func (m message) travels(device int) bool {
 	h, way := m.Header, m.Attributes.get(unix.RTA_OIF)
 	automatic := h[0] == unix.AF_INET6 && h[atTable] == unix.RT_TABLE_LOCAL && h[atProtocol] == unix.RTPROT_KERNEL
-	brief := h[atProtocol] == ipv4.DeadEndProtocol && h[atType] == unix.RTN_THROW
-	if automatic || brief || binary.NativeEndian.Uint32(h[atFlags:])&unix.RTM_F_CLONED != 0 {
+	if automatic || binary.NativeEndian.Uint32(h[atFlags:])&unix.RTM_F_CLONED != 0 {
 		return false
 	}
 	return way == nil || bytes.Equal(way, native(loopbackIndex)) || bytes.Equal(way, native(device)) // one that refuses packets may have no interface
