@@ -1,6 +1,6 @@
 # Where the manual disagreed with itself about the store
 
-A review of 0.5 listed these. Each was checked against the code.
+A review of 0.5 listed these. The roles and the causes were checked against the code, and the rest by reading the pages together.
 
 | Subject | Verdict |
 |---|---|
