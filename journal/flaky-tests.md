@@ -106,5 +106,5 @@ On an idle core that gives CRIU microseconds a turn: 0.5 took 25 s to reach the 
 
 **A leader that changed.** `TestJSON` failed once in CI, since the replica that it had found leading no longer led: the store was in its fifth term within 13 s. That run was the first with 99 more scripts
 beside the tests, many of which sync the disk that these stores use. With every second `fdatasync` held for 1.5 s by strace, `TestGRPC` failed likewise in one run of two; with 0.3 s, none of six such tests did.
-A leader whose writes take 2 s hands over, as it should, so the five tests that keep calling one address were wrong. They now run one replica. What followers answer has a test of its own, which judges
+A leader whose writes take 2 s hands over, as it should, so the three tests of the API's encodings, which keep calling one address, were wrong. They now run one replica. The two of abusive clients keep three, since a second reader pointed out that those must not cost the leader its lead. What followers answer has a test of its own, which judges
 answers from within one term. The scripts have a step of CI to themselves.

@@ -159,7 +159,7 @@ func TestGRPC(t *testing.T) {
 
 // The limits are those that docs/api.md states.
 func TestOversizedRequestsChangeNothing(t *testing.T) {
-	s := upWithOneLeader(t)
+	s := up(t)
 	leader, scheduler := s.leader(), s.httpAs("scheduler", true)
 	list := func(item string, n int) string { return "[" + strings.Repeat(item+",", n-1) + item + "]" }
 	for name, test := range map[string]struct{ method, body, code string }{
@@ -183,7 +183,7 @@ func TestOversizedRequestsChangeNothing(t *testing.T) {
 }
 
 func TestSlowClientsAreDroppedAndDelayNobody(t *testing.T) {
-	s := upWithOneLeader(t)
+	s := up(t)
 	leader := s.leader()
 	task := s.run("task", "create", "-q")
 	var slow sync.WaitGroup
