@@ -108,3 +108,13 @@ On an idle core that gives CRIU microseconds a turn: 0.5 took 25 s to reach the 
 beside the tests, many of which sync the disk that these stores use. With every second `fdatasync` held for 1.5 s by strace, `TestGRPC` failed likewise in one run of two; with 0.3 s, none of six such tests did.
 A leader whose writes take 2 s hands over, as it should, so the three tests of the API's encodings, which keep calling one address, were wrong. They now run one replica. The two of abusive clients keep three, since a second reader pointed out that those must not cost the leader its lead. What followers answer has a test of its own, which judges
 answers from within one term. The scripts have a step of CI to themselves.
+
+## Two under the race detector
+
+Both failed in one run of CI, on a machine that eight others were loading.
+
+`TestListingAndLimits` expected half of its tasks in one rack, and found a third. That is the share when one of the four hosts is passed over, as a silent one is. It now compares the rack's listing with the full one, mapping by mapping.
+
+`TestALargeStateArrivesWholeWhateverBecomesOfItsConnection` had a move abort because its target did not answer for 500 ms. Even load did not repeat that: 182 runs passed, 16 of them eight at a time on two cores.
+With a busy loop at nice -20 on one of its two cores, one run of four failed in the same way. The source is right to give up then, and the test is unchanged. The benchmarks' tests no longer run beside the race detector.
+Kubernetes's agents still do, at that priority, but they are seldom busy.

@@ -69,11 +69,15 @@ func TestListingAndLimits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4)
 	c.create(store.MaxPage+2000, "")
-	if n := len(collect(c.ListTasks(c.ctx, client.TaskFilter{}))); n != store.MaxPage+2000 {
-		t.Errorf("listed %d tasks", n)
+	tasks := collect(c.ListTasks(c.ctx, client.TaskFilter{}))
+	if len(tasks) != store.MaxPage+2000 {
+		t.Errorf("listed %d tasks", len(tasks))
 	}
-	if n := len(collect(c.ListMappings(c.ctx, client.TaskFilter{Rack: "r1"}))); n != store.MaxPage/2+1000 {
-		t.Errorf("listed %d mappings of a rack", n)
+	// Half of them, unless a host was slow to answer and so was passed over.
+	inRack := slices.DeleteFunc(tasks, func(t client.Task) bool { return t.Host != "h2" && t.Host != "h3" })
+	mappings := collect(c.ListMappings(c.ctx, client.TaskFilter{Rack: "r1"}))
+	if !slices.EqualFunc(mappings, inRack, func(m addr.Mapping, t client.Task) bool { return m == t.Mapping }) {
+		t.Errorf("listed %d mappings of a rack with %d tasks", len(mappings), len(inRack))
 	}
 	check(t, c.Cordon(c.ctx, client.CordonRequest{Hosts: []string{"h3"}}))
 	if hosts := collect(c.ListHosts(c.ctx, client.HostFilter{Rack: "r1", State: client.HostActive})); len(hosts) != 1 || hosts[0].Name != "h2" {
