@@ -20,12 +20,13 @@ func (s side) at(port uint16) flow { return flow{s.peer, port, s.remote, s.proto
 //
 // Its entry has the task's own alias, so that release 0.5 passes over it. In place of an address it has:
 //
-//	zero u8 | protocol u8 | four u8 | zero 3 bytes | local u16 | remote u16 | wire u16 | peer's alias
+//	zero u8 | protocol u8 | four u8 | called u8 | zero u16 | local u16 | remote u16 | wire u16 | peer's alias
 //
 // An entry without a protocol is free.
 type note struct {
 	wire   uint16
-	offset int // among the entries
+	called bool // it is shifted, but its peer last wrote to its own port, and so is answered from there
+	offset int  // among the entries
 
 	// These are of one namespace, and so are not recorded.
 	cookie uint64    // its socket's, once that has been seen
@@ -55,8 +56,24 @@ func (t *Aliases) setEntry(offset int, entry []byte) {
 
 func (t *Aliases) mergeNote(e []byte) {
 	if peer := t.meant(netip.AddrFrom4([4]byte(e[12:]))); e[1] != 0 && peer.IsValid() {
-		t.putNote(side{flow{peer, be.Uint16(e[6:]), be.Uint16(e[8:]), e[1]}, e[2] != 0}, be.Uint16(e[10:]), 0)
+		s := side{flow{peer, be.Uint16(e[6:]), be.Uint16(e[8:]), e[1]}, e[2] != 0}
+		t.putNote(s, be.Uint16(e[10:]), 0)
+		t.setCalled(s, e[atCalled] != 0)
 	}
+}
+
+const atCalled = 3
+
+// setCalled does nothing for a side that is not shifted.
+func (t *Aliases) setCalled(s side, called bool) {
+	if !t.isShifted(s) || t.notes[s].called == called {
+		return
+	}
+	n := t.notes[s]
+	e := t.entries[n.offset:][:entrySize]
+	n.called = called
+	e[atCalled] ^= 1
+	t.setEntry(n.offset, e)
 }
 
 func (t *Aliases) putNote(s side, wire uint16, cookie uint64) {
@@ -91,6 +108,14 @@ func (t *Aliases) dropNote(s side) {
 // portOf returns the one that a side has on the wire.
 func (t *Aliases) portOf(s side) uint16 {
 	if n := t.notes[s]; n != nil {
+		return n.wire
+	}
+	return s.local
+}
+
+// sourcePort returns the one that a side sends from.
+func (t *Aliases) sourcePort(s side) uint16 {
+	if n := t.notes[s]; n != nil && !n.called {
 		return n.wire
 	}
 	return s.local

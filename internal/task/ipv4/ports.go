@@ -36,7 +36,7 @@ func (s *Stack) place(me side, now time.Time) bool {
 		port, ok := s.sparePort(me)
 		return ok && s.note(me, port, mine.cookie, now)
 	}
-	if !s.isShifted(me.other()) {
+	if s.setCalled(me.other(), false); !s.isShifted(me.other()) {
 		s.dropNote(me.other())
 	}
 	if me.four && me.protocol == unix.IPPROTO_UDP && theirs.claim != unclaimed && s.notes[me] == nil {
@@ -135,9 +135,7 @@ func (s *Stack) divert(f flow, opens bool) (to side, ok bool) {
 		if !s.isShifted(away) || !stays(away) {
 			continue
 		} else if f.protocol == unix.IPPROTO_UDP && s.holderOf(away.other()).claim == unclaimed && s.holderOf(away).claim == listening {
-			s.dropNote(away) // a server that is left alone on its port is called there
-			delete(s.answers, f)
-			return away, true
+			return away, true // a server that is left alone on its port may be called there too
 		}
 		return away.other(), true
 	}

@@ -120,7 +120,7 @@ func (s *Stack) Sent(b []byte, four, unsummed bool) bool {
 	if !ok {
 		quoted, at := p.quote()
 		if f, ok := quoted.inward(); ok {
-			p.setPort(at+2, s.portOf(side{f, four}), false)
+			p.setPort(at+2, s.sourcePort(side{f, four}), false)
 		}
 		return true
 	}
@@ -133,7 +133,7 @@ func (s *Stack) Sent(b []byte, four, unsummed bool) bool {
 	}
 	switch {
 	case s.isShifted(me):
-		p.setPort(0, s.portOf(me), unsummed)
+		p.setPort(0, s.sourcePort(me), unsummed)
 	case isTCP && resets(p.body): // no socket has the flow, and a move may make one in either family
 		delete(s.answers, f)
 	case s.answers[f].four != four:
@@ -201,6 +201,8 @@ func (s *Stack) wantsFirst(p packet, unsummed bool) bool {
 	}
 	opening := p.protocol == unix.IPPROTO_TCP && opens(p.body)
 	if to, ok := s.divert(f, opening); ok {
+		s.setCalled(to, to.flow == f)
+		s.setCalled(to.other(), false)
 		p.setPort(2, to.local, unsummed)
 		return to.four
 	} else if p.protocol == unix.IPPROTO_UDP {

@@ -213,17 +213,33 @@ func TestTheEarlierUDPServerKeepsAPortAndTheLaterInheritsIt(t *testing.T) {
 		client, server := wiredPair(t)
 		theirs := server.serve(unix.AF_INET6, unix.SOCK_DGRAM, "")
 		to := map[int]netip.Addr{unix.AF_INET6: server.ID.Addr(), unix.AF_INET: ipv4.Own(server.ID)}
-		var mine [2]int
+		var mine, seen [2]int
+		portOf := func(i int) int {
+			client.say(mine[i], "hello", sockaddr(to[families[i]], serverPort))
+			_, from := server.hear(theirs)
+			return from.(*unix.SockaddrInet6).Port
+		}
 		for i, family := range families {
 			mine[i] = client.socket(family, unix.SOCK_DGRAM, clientPort, "")
-			client.say(mine[i], "hello", sockaddr(to[family], serverPort))
-			if _, from := server.hear(theirs); (from.(*unix.SockaddrInet6).Port == clientPort) != (i == 0) {
-				t.Errorf("socket %d of %v is seen as %+v", i, families, from)
+			if seen[i] = portOf(i); (seen[i] == clientPort) != (i == 0) {
+				t.Errorf("socket %d of %v is seen at port %d", i, families, seen[i])
 			}
 		}
 		client.check(unix.Close(mine[0]))
-		server.say(theirs, "call", sockaddr(client.ID.Addr(), clientPort))
-		client.hear(client.keep(mine[1]))
+		client.keep(mine[1])
+		for _, called := range []int{clientPort, seen[1], clientPort} {
+			server.say(theirs, "call", &unix.SockaddrInet6{Addr: client.ID.Addr().As16(), Port: called})
+			client.hear(mine[1])
+			before := portOf(1)
+			client.restart()
+			if after := portOf(1); before != called || after != called {
+				t.Errorf("%v: a call to port %d is answered from %d, and after a restart from %d", families, called, before, after)
+			}
+		}
+		mine[0] = client.keep(client.socket(families[0], unix.SOCK_DGRAM, clientPort, ""))
+		if portOf(0) == portOf(1) {
+			t.Errorf("%v: a new socket is seen at its twin's port", families)
+		}
 	}
 }
 
