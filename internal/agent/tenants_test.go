@@ -74,16 +74,28 @@ func TestAFloodIsHeldBackWithoutItsTasksTCP(t *testing.T) {
 }
 
 func TestAFloodOfFragmentsLosesWholeDatagrams(t *testing.T) {
+	for _, senders := range []int{1, 4} {
+		t.Run(fmt.Sprint(senders, " at once"), func(t *testing.T) { floodWithFragments(t, senders) })
+	}
+}
+
+func floodWithFragments(t *testing.T, senders int) {
 	const datagrams, fragments = 1000, 30 // in 2 s
 	r, gateway, task := withTenants(t)
-	for i := range datagrams {
-		r.say("?")
-		for offset := range byte(fragments) {
-			payload := append(datagramOutside(wire.Outward)[:wire.OutsideHeader], udp, 0, offset, 1)
+	for n := range (datagrams + senders) * fragments {
+		if n%fragments == 0 {
+			r.say("?")
+		}
+		sender := n % senders
+		sent := n/senders - sender*fragments/senders // each is a part of a datagram behind the last
+		if i := sent/fragments*senders + sender; sent >= 0 && i < datagrams {
+			payload := append(datagramOutside(wire.Outward)[:wire.OutsideHeader], udp, 0, byte(sent%fragments), 1, byte(i>>8), byte(i), 0, 0)
 			payload[6] = 44
 			task.port.Send(r.now, gateway.port.ID(), fmt.Append(payload, "<", i, ">"))
 		}
-		r.run(2 * time.Millisecond)
+		if n%fragments == fragments-1 {
+			r.run(2 * time.Millisecond)
+		}
 	}
 	arrived := map[int]int{}
 	for i := range datagrams {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"perch.example/perch/addr"
@@ -54,14 +55,14 @@ func OutsideTCP(payload []byte) bool {
 	return payload[protocolAt] == tcp
 }
 
-// Fragment reports whether a payload is a fragment of an IP packet, and whether others come before it.
-func Fragment(payload []byte) (is, later bool) {
-	const fragment, offsetAt = 44, 2
+// Fragment reports whether a payload is a fragment of an IP packet, of which, and whether others come before it.
+func Fragment(payload []byte) (id uint32, is, later bool) {
+	const fragment, offsetAt, idAt = 44, 2, 4
 	next, start := nextHeaderOf(payload)
-	if len(payload) < start+offsetAt+2 || !IsIP(payload) || payload[next] != fragment {
-		return false, false
+	if len(payload) < start+idAt+4 || !IsIP(payload) || payload[next] != fragment {
+		return 0, false, false
 	}
-	return true, payload[start+offsetAt] != 0 || payload[start+offsetAt+1]>>3 != 0
+	return binary.BigEndian.Uint32(payload[start+idAt:]), true, payload[start+offsetAt] != 0 || payload[start+offsetAt+1]>>3 != 0
 }
 
 // nextHeaderOf returns where an IP payload names its next header, and where that starts.

@@ -1,6 +1,7 @@
 package path
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	shedBatch = 16 * floodBatch
 	// longestShed pays for the largest datagram.
 	longestShed = 8 * floodRest
+	// The fragments of several senders mingle, so this many dropped datagrams are remembered.
+	mostBeheaded = 64
 
 	// A tenant counts as using a host for crowdedFor after a packet. Its tasks say so once in attendEvery.
 	crowdedFor, attendEvery = 250 * time.Millisecond, 50 * time.Millisecond
@@ -68,7 +71,7 @@ type flood struct {
 	awakeUntil tick        // it has lately sent on a connection, or a fragment
 	shedUntil  tick        // its flood is dropped
 	shed       int         // packets, since that began
-	shedFirst  bool        // it dropped the latest first fragment, and so drops the rest
+	beheaded   []uint32    // the latest datagrams whose first fragments it dropped, and so drops the rest of
 	attendee   wire.Tenant // as which it last attended, which varies only at a gateway
 }
 
@@ -115,12 +118,16 @@ func (t *slot) watchOut(now time.Time, p *peer, payload []byte) bool {
 		return true
 	}
 	p.unrequited = min(p.unrequited+1, answerExcuses)
-	fragment, later := wire.Fragment(payload)
+	datagram, fragment, later := wire.Fragment(payload)
 	sheds := clock < f.shedUntil && p.unrequited == answerExcuses
 	if later {
-		sheds = f.shedFirst
+		sheds = slices.Contains(f.beheaded, datagram)
 	} else if fragment {
-		f.shedFirst, f.awakeUntil = sheds, clock+ticks(promise)
+		f.awakeUntil = clock + ticks(promise)
+		f.beheaded = slices.DeleteFunc(f.beheaded, func(earlier uint32) bool { return earlier == datagram })
+		if sheds {
+			f.beheaded = append(f.beheaded[max(len(f.beheaded)+1-mostBeheaded, 0):], datagram)
+		}
 	}
 	if sheds {
 		if f.shed++; f.shed == shedBatch {
