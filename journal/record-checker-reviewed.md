@@ -17,3 +17,14 @@ The default faults, seed and times are unchanged.
 
 **Runs.** With the default faults it held over 577 moves and 34,375 messages, and caught 14 planted errors. With `HOSTS=dead_target` it held over 562 moves, and caught 15, those of G20 and G22 among them.
 The excuses of B3 and G1 have no planted errors, and were checked by reading.
+
+## A source that had died long before
+
+An independent test of the store once saw G20 broken, in 1 of 852 moves, and did not keep the record. It suspected that a source had given up its copy to [a target's claim](bugs/checkpoint-delivers-a-message-again.md).
+That guess was wrong. `TestASourceKeepsItsCopyUnlessTheTargetRanTheTask` passed with the claim and without it, and failed when the claim was made to go before the task had resumed.
+
+The checker took a source to be alive if it had had no fault for 8 s before the request. But a store that is away hears of a host's new agent later than that, and may first begin a move from the dead one.
+With the store down for 10 s at a time while agents were replaced, the first run gave the same alarm: the source had been killed 8.4 s before the request, and registered 14.5 s after it.
+The first sighting had long outages of the store too, but without its record that is only the likely cause.
+
+G20 now also excuses a move if, during a fault, another agent had replaced the one that last ran the task on the source. The same record then holds, and fails again once that agent's start is taken out, which is a planted error.
