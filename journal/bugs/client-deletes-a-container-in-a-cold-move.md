@@ -7,7 +7,7 @@ And the container `db` was refused a cold move while any `ctr run --rm` had that
 
 **Cause.** A restart depended on a record and a snapshot that the client may delete by name, and containerd does not tell who waits for a task.
 
-**Fix.** Before the stop, the record is copied to a synced file beside the note. A lease takes the snapshot, and the record ceases to name it, so the client's delete cannot reach it.
+**Fix.** Before the stop, the record is copied to a synced file beside the note. [At an abort](cold-move-leaves-a-record-without-its-snapshot.md), a lease takes the snapshot, and the record ceases to name it, so the client's delete cannot reach it.
 An abort lets a client that has begun to delete finish, makes the record again, starts the task on the snapshot's mounts, and only then gives the record its snapshot back.
 `ctr run --rm` is now recognised only by the container's own image and id, in their places.
 

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/engine/containerd"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
@@ -306,12 +307,11 @@ func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
 // restart undoes a cold move's stop. That may have been cut short, and go on for longer than a Resume may take. The sweep
 // then starts the containers.
 func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
-	n.Stage = transit.Restarting
-	if err := m.notes.End(n); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, restartPatience)
 	defer cancel()
+	if err := m.endMove(ctx, n, transit.Restarting); err != nil {
+		return err
+	}
 	err := m.inTurn(ctx, n.Task, enginePatience, func(ctx context.Context, turn *turn) error { return m.advanceNoted(ctx, turn, n.Token) })
 	if ctx.Err() != nil || errors.Is(err, syscall.ENOSPC) || err != nil && m.notes.CheckRoom() != nil { // a full disk passes too
 		return nil
@@ -323,11 +323,23 @@ func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	n, err := m.notes.Get(t.Token)
 	if n != nil && n.Moving() {
-		n.Stage = stageAfter(n.Stage, t)
-		err = m.notes.End(n)
+		err = m.endMove(ctx, n, stageAfter(n.Stage, t))
 		defer m.poke()
 	}
 	return errors.Join(err, m.Inner.Discard(ctx, t))
+}
+
+// endMove notes a move's outcome. That lets go any client that waits to delete a container which the move has stopped.
+func (m *Mover) endMove(ctx context.Context, n *transit.Note, next transit.Stage) error {
+	held := n.Stage == transit.Leaving && n.Engine() == transit.Containerd
+	if n.Stage = next; held && next != transit.Gone {
+		ctx, cancel := context.WithTimeout(ctx, restartPatience)
+		defer cancel()
+		if err := containerd.GuardSnapshots(ctx, n); err != nil { // which is no reason to lose the task
+			m.Logger.Warn("cannot keep stopped containers' files from their clients", "task", n.Task, "err", err)
+		}
+	}
+	return m.notes.End(n)
 }
 
 // stageAfter judges a copy that is discarded in mid-move. Its files go only if another machine certainly has them.

@@ -67,7 +67,9 @@ func (m *Mover) sweep(ctx context.Context) error {
 		})
 	}
 	_ = jobs.Wait()
-	return errors.Join(err, errors.Join(failures...), m.dropDrafts())
+	limited, cancel := context.WithTimeout(ctx, enginePatience)
+	defer cancel()
+	return errors.Join(err, errors.Join(failures...), m.dropDrafts(), containerd.ReturnUnnoted(limited))
 }
 
 // dropDrafts removes those of checks that were cut short.
@@ -159,6 +161,9 @@ func (m *Mover) startAgain(ctx context.Context, engine Engine, n *transit.Note) 
 
 func (m *Mover) start(ctx context.Context, engine Engine, n *transit.Note) error {
 	if n.Engine() == transit.Containerd {
+		if err := containerd.GuardSnapshots(ctx, n); err != nil { // in case containerd was down at the abort
+			return err
+		}
 		containerd.AwaitClients(ctx, n)
 	}
 	if err := m.saveWithNamespace(n); err != nil {

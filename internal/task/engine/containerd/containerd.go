@@ -32,7 +32,7 @@ const (
 	killPatience = time.Minute
 	// clientPatience is how long a client may take to clear up after its container's exit.
 	clientPatience, clientPoll = 5 * time.Second, 50 * time.Millisecond
-	// restartLabel has containerd start a container by itself. Until one has arrived, it goes by heldRestartLabel.
+	// restartLabel has containerd start a container by itself. While one arrives, or is stopped for a move, it goes by heldRestartLabel.
 	restartLabel, heldRestartLabel = "containerd.io/restart.status", "perch.example/restart.status"
 )
 
@@ -162,12 +162,22 @@ func (Engine) Settle(ctx context.Context, n *transit.Note) error {
 	if err := ifSheltered(ctx, n, shelter.leave); err != nil {
 		return err
 	}
-	return each(ctx, n, func(c client.Container, labels map[string]string) (err error) {
-		if held := labels[heldRestartLabel]; held != "" {
-			_, err = c.SetLabels(ctx, map[string]string{restartLabel: held, heldRestartLabel: ""})
-		}
-		return err
-	})
+	return each(ctx, n, func(c client.Container, labels map[string]string) error { return releasePolicy(ctx, c, labels) })
+}
+
+func holdPolicy(labels map[string]string) {
+	if status := labels[restartLabel]; status != "" {
+		labels[heldRestartLabel] = status
+		delete(labels, restartLabel)
+	}
+}
+
+// releasePolicy keeps any that the owner has set since.
+func releasePolicy(ctx context.Context, c client.Container, labels map[string]string) (err error) {
+	if held := labels[heldRestartLabel]; held != "" {
+		_, err = c.SetLabels(ctx, map[string]string{restartLabel: cmp.Or(labels[restartLabel], held), heldRestartLabel: ""})
+	}
+	return err
 }
 
 // Exists implements engine.Engine. If their move was cut short, it first hands them back to their owner.
@@ -282,7 +292,7 @@ func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 		return err
 	}
 	for began := time.Now(); ; {
-		if err = ifSheltered(ctx, n, shelter.revive); err == nil {
+		if err = ifSheltered(ctx, n, shelter.lease, shelter.revive); err == nil {
 			err = e.start(ctx, n, s)
 		}
 		if err == nil || s == nil || time.Since(began) > clientPatience || !wait.For(ctx, clientPoll) {

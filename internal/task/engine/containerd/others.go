@@ -108,6 +108,15 @@ func awaitedByRemover(info containers.Container) (bool, error) {
 // runsAndRemoves reads `ctr run FLAG... IMAGE ID COMMAND...`.
 func runsAndRemoves(args []string, info containers.Container) bool {
 	removes := func(arg string) bool { return slices.Contains([]string{"--rm", "-rm", "--rm=true", "-rm=true"}, arg) }
+	if info.Image == "" { // with --rootfs or --config, nothing marks where the flags end
+		at := slices.IndexFunc(args, removes)
+		return at >= 0 && slices.Contains(args[at:], info.ID) && slices.ContainsFunc(args, replacesImage)
+	}
 	at := slices.Index(args, info.Image)
 	return at >= 0 && slices.Index(args[at+1:], info.ID) == 0 && slices.ContainsFunc(args[:at], removes)
+}
+
+func replacesImage(arg string) bool {
+	flag, _, _ := strings.Cut(arg, "=")
+	return slices.Contains([]string{"--rootfs", "-rootfs", "--config", "-config", "--c", "-c"}, flag)
 }

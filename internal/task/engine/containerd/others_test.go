@@ -21,3 +21,17 @@ func TestOnlyTheCtrThatRunsAContainerRemovesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestCtrRemovesAContainerThatHasNoImage(t *testing.T) {
+	for line, want := range map[string]bool{
+		"ctr run --rm --rootfs /root db sleep 9":     true,
+		"ctr run --config=spec.json --rm db":         true,
+		"ctr run --hostname db --rm -c spec.json db": true,
+		"ctr run --rootfs /root db prog --rm":        false,
+		"ctr run --rm box client --host db":          false,
+	} {
+		if got := runsAndRemoves(strings.Fields(line), containers.Container{ID: "db"}); got != want {
+			t.Errorf("%s: %v", line, got)
+		}
+	}
+}

@@ -224,10 +224,7 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 func (r record) create(ctx context.Context, c *client.Client, token string) error {
 	info := r.info()
 	info.Labels[transit.Label] = token
-	if status := info.Labels[restartLabel]; status != "" {
-		info.Labels[heldRestartLabel] = status
-		delete(info.Labels, restartLabel)
-	}
+	holdPolicy(info.Labels)
 	if r.Snapshotter != "" {
 		info.SnapshotKey = r.ID + "-" + token
 		if _, err := c.SnapshotService(r.Snapshotter).Prepare(ctx, info.SnapshotKey, r.Parent); err != nil {

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/containerd/containerd/v2/client"
 	"github.com/containerd/containerd/v2/core/containers"
@@ -21,19 +23,23 @@ import (
 )
 
 // A client may delete a container as soon as it exits, and nothing in containerd tells which will.
-// So before a cold move's stop, each record is copied to a file, and its snapshot passes to a lease. Such a client
-// then deletes only a record that names no snapshot, which an abort makes again.
+// So before a cold move's stop, each record is copied to a file. The wrapper holds such a client up while the move lasts.
+// Before an abort lets it go on, the snapshot passes to a lease. It then deletes only a record, which the abort makes again.
+// That is left so late since neither the owner nor an agent of 0.5 can start a container whose record names no snapshot.
 
 // A shelter has those copies, by id. It is nil if the containers are as their owner made them.
 type shelter map[string]sheltered
 
 type sheltered struct {
 	record
-	Snapshot string `json:"snapshot,omitempty"`
+	Namespace string `json:"namespace"`
+	Snapshot  string `json:"snapshot,omitempty"`
 }
 
+const shelterSuffix = ".records"
+
 func shelterPath(n *transit.Note) string {
-	return filepath.Join(transit.Machine.Disk, n.Token+".records")
+	return filepath.Join(transit.Machine.Disk, n.Token+shelterSuffix)
 }
 
 func loadShelter(n *transit.Note) (s shelter, err error) {
@@ -55,7 +61,7 @@ func (s shelter) save(n *transit.Note) error {
 	return cmp.Or(os.Rename(file.Name(), shelterPath(n)), vfs.Dir(transit.Machine.Disk).Sync())
 }
 
-// takeShelter puts what a restart needs out of the reach of the containers' clients.
+// takeShelter copies the records, and keeps containerd from restarting what the move stops.
 func takeShelter(ctx context.Context, c *client.Client, n *transit.Note) error {
 	s := shelter{}
 	for _, noted := range n.Containers {
@@ -63,25 +69,49 @@ func takeShelter(ctx context.Context, c *client.Client, n *transit.Note) error {
 		if err != nil {
 			return err
 		}
-		s[noted.ID] = sheltered{recordOf(info), info.SnapshotKey}
+		holdPolicy(info.Labels)
+		s[noted.ID] = sheltered{recordOf(info), noted.Namespace, info.SnapshotKey}
 	}
 	if err := s.save(n); err != nil {
 		return err
-	} else if _, err := c.LeasesService().Create(ctx, leases.WithID(n.Token)); err != nil && !errdefs.IsAlreadyExists(err) {
-		return err
 	}
-	for id, one := range s {
-		if one.Snapshot == "" {
-			continue
-		}
-		snapshot := leases.Resource{Type: "snapshots/" + one.Snapshotter, ID: one.Snapshot}
-		if err := c.LeasesService().AddResource(ctx, leases.Lease{ID: n.Token}, snapshot); err != nil {
-			return err
-		} else if err := setSnapshot(ctx, c, id, ""); err != nil {
+	for _, one := range s {
+		if _, err := c.ContainerService().Update(ctx, one.info(), "labels."+restartLabel, "labels."+heldRestartLabel); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// GuardSnapshots puts those of a cold move out of the reach of the clients that its end lets go on. Unless the
+// containers are to restart, it does so only if there is one.
+func GuardSnapshots(ctx context.Context, n *transit.Note) error {
+	deleting := func(c transit.Container) bool {
+		r, err := wrapper.Find(c.Ref)
+		return err == nil && r.Deleting()
+	}
+	if n.Stage != transit.Restarting && !slices.ContainsFunc(n.Containers, deleting) {
+		return nil
+	}
+	return ifSheltered(ctx, n, shelter.lease)
+}
+
+// lease takes the snapshots from their records.
+func (s shelter) lease(ctx context.Context, c *client.Client, n *transit.Note) error {
+	if _, err := c.LeasesService().Create(ctx, leases.WithID(n.Token)); err != nil && !errdefs.IsAlreadyExists(err) {
+		return err
+	}
+	return each(ctx, n, func(left client.Container, _ map[string]string) error {
+		one := s[left.ID()]
+		if one.Snapshot == "" {
+			return nil
+		}
+		snapshot := leases.Resource{Type: "snapshots/" + one.Snapshotter, ID: one.Snapshot}
+		if err := c.LeasesService().AddResource(ctx, leases.Lease{ID: n.Token}, snapshot); err != nil {
+			return err
+		}
+		return ignoreMissing(setSnapshot(ctx, c, one.ID, ""))
+	})
 }
 
 func setSnapshot(ctx context.Context, c *client.Client, id, key string) error {
@@ -128,19 +158,45 @@ func (one sheltered) root(ctx context.Context, c *client.Client, task *client.Ta
 	return err
 }
 
-// leave gives the snapshots back to the records that are left. containerd removes the others.
+// leave gives the snapshots and restart policies back to the records that are left. containerd removes the others.
 func (s shelter) leave(ctx context.Context, c *client.Client, n *transit.Note) error {
-	if err := each(ctx, n, func(left client.Container, _ map[string]string) error {
+	if err := each(ctx, n, func(left client.Container, labels map[string]string) error {
 		if key := s[left.ID()].Snapshot; key != "" {
-			return ignoreMissing(setSnapshot(ctx, c, left.ID(), key))
+			if err := setSnapshot(ctx, c, left.ID(), key); err != nil {
+				return ignoreMissing(err)
+			}
 		}
-		return nil
+		return ignoreMissing(releasePolicy(ctx, left, labels))
 	}); err != nil {
 		return err
 	} else if err := c.LeasesService().Delete(ctx, leases.Lease{ID: n.Token}, leases.SynchronousDelete); ignoreMissing(err) != nil {
 		return err
 	}
 	return os.Remove(shelterPath(n)) // which is synced with the note's next change
+}
+
+// ReturnUnnoted hands back the containers of cold moves whose notes have been deleted.
+func ReturnUnnoted(ctx context.Context) (failed error) {
+	paths, _ := filepath.Glob(shelterPath(&transit.Note{Token: "*"})) // the pattern is well formed
+	for _, path := range paths {
+		failed = errors.Join(failed, returnUnnoted(ctx, strings.TrimSuffix(filepath.Base(path), shelterSuffix)))
+	}
+	return failed
+}
+
+func returnUnnoted(ctx context.Context, token string) error {
+	if n, err := transit.Machine.Get(token); n != nil || err != nil {
+		return err
+	}
+	n := &transit.Note{Token: token}
+	s, err := loadShelter(n)
+	if len(s) == 0 || err != nil {
+		return err
+	}
+	for id, one := range s {
+		n.Containers = append(n.Containers, transit.Container{Ref: transit.Ref{Engine: transit.Containerd, Namespace: one.Namespace, ID: id}})
+	}
+	return connect(n, func(c *client.Client) error { return s.leave(ctx, c, n) })
 }
 
 // ifSheltered takes some steps with a note's shelter, if it has one.
