@@ -36,7 +36,7 @@ The kernel keeps the families' ports apart, so an IPv4 and an IPv6 socket can ha
 | **Give the later socket a spare port on the wire** | Nothing changes for a flow that has no rival. |
 
 The sockets cannot tell that port, so it is a *note*, which is recorded and moved among the aliases, in a form that 0.5 passes over. Notes also keep the two other things that no socket tells:
-that a UDP socket of both families wrote to a peer by IPv4, and the family of a closed connection that a move rebuilds. A note goes when another socket has its flow, or some time after it has had none for 30 s.
+which family first wrote to a peer from a shared UDP port, and the family of a closed connection that a move rebuilds. A note goes when another socket has its flow, or some time after it has had none for 30 s.
 
 ## Aliases
 

@@ -16,7 +16,7 @@ func (s side) other() side { return side{s.flow, !s.four} }
 func (s side) at(port uint16) flow { return flow{s.peer, port, s.remote, s.protocol} }
 
 // A note gives a side a port on the wire, where the kernel's sockets cannot tell that. It is recorded and moved with the
-// aliases. If the port is the socket's own, it says only that the flow is IPv4. If not, the side is shifted.
+// aliases. If the port is the socket's own, it says only which family has the flow. If not, the side is shifted.
 //
 // Its entry has the task's own alias, so that release 0.5 passes over it. In place of an address it has:
 //

@@ -39,11 +39,17 @@ func (s *Stack) place(me side, now time.Time) bool {
 	if s.setCalled(me.other(), false); !s.isShifted(me.other()) {
 		s.dropNote(me.other())
 	}
-	if me.four && me.protocol == unix.IPPROTO_UDP && theirs.claim != unclaimed && s.notes[me] == nil {
+	if me.protocol == unix.IPPROTO_UDP && theirs.claim != unclaimed && s.notes[me] == nil && (me.four || s.asksBesideATwin(me.flow, mine, theirs)) {
 		s.note(me, me.local, mine.cookie, now) // without room, only this process knows
 	}
 	s.remember(me.flow, answer{four: me.four, sender: mine.cookie, placed: now})
 	return true
+}
+
+// asksBesideATwin reports whether an IPv6 flow is worth a note. A server's answers are not, since each client would cost one.
+func (s *Stack) asksBesideATwin(f flow, mine, theirs holder) bool {
+	_, known := s.answers[f]
+	return !known && mine.claim == listening && mine.cookie != theirs.cookie && len(s.notes) < mostEarlier
 }
 
 // yields reports whether a socket of the other family was the first to have a side's flow.

@@ -243,6 +243,26 @@ func TestTheEarlierUDPServerKeepsAPortAndTheLaterInheritsIt(t *testing.T) {
 	}
 }
 
+func TestTheUDPSocketThatAskedFirstKeepsItsPortThroughARestart(t *testing.T) {
+	for _, families := range bothOrders {
+		client, server := wiredPair(t)
+		client.aliases.Use()
+		theirs := server.serve(unix.AF_INET6, unix.SOCK_DGRAM, "")
+		to := map[int]netip.Addr{unix.AF_INET6: server.ID.Addr(), unix.AF_INET: client.aliases.Show(server.ID.Addr())}
+		var mine [2]int
+		for i, family := range families {
+			mine[i] = client.keep(client.socket(family, unix.SOCK_DGRAM, clientPort, ""))
+		}
+		for i, family := range families {
+			client.say(mine[i], "hello", sockaddr(to[family], serverPort))
+			if _, from := server.hear(theirs); (from.(*unix.SockaddrInet6).Port == clientPort) != (i == 0) {
+				t.Errorf("socket %d of %v is seen as %+v", i, families, from)
+			}
+			client.restart()
+		}
+	}
+}
+
 func TestARefusalReachesTheSocketWhosePortWasChanged(t *testing.T) {
 	for _, families := range bothOrders {
 		client, _ := wiredPair(t)
