@@ -143,6 +143,14 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 	}
 }
 
+// ShowCertificate tells the store that a host runs with this client's certificate. Package host calls it.
+func (c *Client) ShowCertificate(ctx context.Context, host addr.Locator, incarnation uint64) error {
+	k := c.newWrite("")
+	k.harmless = true
+	_, err := unary(ctx, k, perchv1.StoreServiceClient.ShowCertificate, &perchv1.ShowCertificateRequest{Locator: host.String(), Incarnation: incarnation})
+	return err
+}
+
 // RegisterRouter adds a router if it is new, and returns all of them. A router
 // calls it when it starts.
 func (c *Client) RegisterRouter(ctx context.Context, router addr.Locator) ([]addr.Locator, error) {

@@ -152,7 +152,7 @@ func TestConstantsMatchTheAPI(t *testing.T) {
 	sameNames[perchv1.ReplicaRole](t, "REPLICA_ROLE_", len(perchv1.ReplicaRole_name), Leader, Follower, Candidate, Learner, Unproven, Failed)
 	sameNames[perchv1.EventType](t, "EVENT_TYPE_", len(perchv1.EventType_name), EventTaskCreated, EventTaskMoved, EventTaskLost, EventTaskRestarted,
 		EventTaskDeleted, EventMoveBegun, EventMoveAborted, EventHostRegistered, EventHostOff, EventRouterAdded, EventRouterRemoved,
-		EventHostCordoned, EventHostUncordoned, EventHostUnreachable, EventHostReachable, EventHostRetired, EventHostChanged, EventTaskNamed, EventNoticeGiven, EventNoticeWithdrawn, EventTaskUnknown, EventStoreReopened, EventPeeringsChanged, EventZoneSet)
+		EventHostCordoned, EventHostUncordoned, EventHostUnreachable, EventHostReachable, EventHostRetired, EventHostChanged, EventTaskNamed, EventNoticeGiven, EventNoticeWithdrawn, EventTaskUnknown, EventStoreReopened, EventPeeringsChanged, EventZoneSet, EventCheckpointEnded)
 }
 
 func sameNames[Enum interface {

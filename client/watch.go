@@ -23,6 +23,7 @@ const (
 	EventStoreReopened   EventType = "store_reopened"
 	EventPeeringsChanged EventType = "peerings_changed"
 	EventZoneSet         EventType = "zone_set"
+	EventCheckpointEnded EventType = "checkpoint_ended"
 	EventTaskRestarted   EventType = "task_restarted"
 	EventTaskDeleted     EventType = "task_deleted"
 	EventTaskNamed       EventType = "task_named"

@@ -89,9 +89,11 @@ type Agent struct {
 	loop        *loop.Loop
 	keys        *keyfetch.Fetcher
 	keeping     sync.WaitGroup
-	namespaces  *namespaces       // nil unless they are configured
-	conduits    *conduit.Endpoint // nil if it has only built-in kinds, whose states are small
-	gateway     *gateway          // nil unless it is one
+	// registeredWith is zero if the agent carries on an earlier incarnation.
+	registeredWith showing
+	namespaces     *namespaces       // nil unless they are configured
+	conduits       *conduit.Endpoint // nil if it has only built-in kinds, whose states are small
+	gateway        *gateway          // nil unless it is one
 
 	// These belong to the loop, and to afterLoop once it has stopped.
 	core      *agent.Agent
@@ -193,7 +195,7 @@ func (a *Agent) lanes() int {
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
 	core := agent.Config{
-		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds, Member: a.member,
+		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds, Member: a.member, Dialers: a.dialers,
 		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced:    func() { a.halt(ErrReplaced) },

@@ -26,6 +26,7 @@ func (a *Agent) watchKeys() {
 func (a *Agent) keepKeys() {
 	ctx, cancel := context.WithCancel(context.Background())
 	a.keeping.Go(func() { a.keys.Run(ctx) })
+	a.keeping.Go(func() { a.showCertificates(ctx) })
 	use, err := a.cfg.Cluster.Use(a.cfg.Listen)
 	if err != nil && a.cfg.Cluster.Dir() != "" {
 		a.cfg.Logger.Warn("cannot mark the cluster directory as in use", "error", err)

@@ -77,6 +77,16 @@ func (a *Agent) sharedDialer() (_ *Listener, err error) {
 	return a.dialer, err
 }
 
+// dialers returns the tasks that accept no streams. It runs on the loop.
+func (a *Agent) dialers() (ids []addr.ID) {
+	for _, l := range a.listeners {
+		if !l.accepts && l.env != nil {
+			ids = append(ids, l.env.ID())
+		}
+	}
+	return ids
+}
+
 // newListener begins to get the address id, or a new one.
 func (a *Agent) newListener(id addr.ID, accepts bool) (*Listener, error) {
 	l := &Listener{

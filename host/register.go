@@ -38,7 +38,7 @@ func (a *Agent) complainer(ctx context.Context) func(error) {
 
 // register starts a new incarnation, and fills it in.
 func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string) error {
-	failed := a.complainer(ctx)
+	failed, member := a.complainer(ctx), a.cfg.Cluster.Member()
 	return a.callStore(client.Forever, func(c *client.Client) error {
 		reg, err := c.RegisterHost(ctx, client.RegisterHostRequest{
 			Name: a.cfg.Name, Rack: a.cfg.Rack, Cordon: a.cfg.Cordon, Locator: a.cfg.Listen, Kinds: kinds, Machine: a.cfg.Cluster.MachineSecret(), Failed: failed,
@@ -47,7 +47,7 @@ func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string
 			return fmt.Errorf("register: %w", err)
 		}
 		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
-		core.Version = reg.Version
+		core.Version, a.registeredWith = reg.Version, showing{member, reg.Version}
 		if step := wire.KeyStep(reg.KeyStep); step > a.cfg.Cluster.Grant().Step {
 			_ = a.keys.Fetch(ctx, step) // failing that, the store's first datagram prompts another
 		}

@@ -28,6 +28,6 @@ a few other hosts reach can still be called unreachable, until the draw finds on
 ## A host that was given up
 
 Such a host stopped its old copies only if it could ask a router under a key that the router knew (`given-up-host-that-missed-new-keys-runs-on`). Replicas now answer
-under retired keys too. For a host that knows no node that is left, the store keeps the last 4,096 incarnations that lost tasks, past their hosts' retirement, and the
+under retired keys too. For a host that knows no node that is left, the store keeps the incarnations that lost tasks, past their hosts' retirement, and the
 roll call fences each under every key. Doing so for every host that is off would cost up to 17 datagrams a round for each short-lived program that ever joined, and
 those have no copy to stop.

@@ -733,6 +733,103 @@ func (x *FetchKeysResponse) GetChain() [][]byte {
 	return nil
 }
 
+type ShowCertificateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host's, which must be at the caller's IP address.
+	Locator       string `protobuf:"bytes,1,opt,name=locator,proto3" json:"locator,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowCertificateRequest) Reset() {
+	*x = ShowCertificateRequest{}
+	mi := &file_perch_v1_keys_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowCertificateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowCertificateRequest) ProtoMessage() {}
+
+func (x *ShowCertificateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_keys_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowCertificateRequest.ProtoReflect.Descriptor instead.
+func (*ShowCertificateRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_keys_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShowCertificateRequest) GetLocator() string {
+	if x != nil {
+		return x.Locator
+	}
+	return ""
+}
+
+func (x *ShowCertificateRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type ShowCertificateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowCertificateResponse) Reset() {
+	*x = ShowCertificateResponse{}
+	mi := &file_perch_v1_keys_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowCertificateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowCertificateResponse) ProtoMessage() {}
+
+func (x *ShowCertificateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_keys_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowCertificateResponse.ProtoReflect.Descriptor instead.
+func (*ShowCertificateResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_keys_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShowCertificateResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 var File_perch_v1_keys_proto protoreflect.FileDescriptor
 
 const file_perch_v1_keys_proto_rawDesc = "" +
@@ -788,7 +885,12 @@ const file_perch_v1_keys_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x18\n" +
 	"\asecrets\x18\x02 \x03(\fR\asecrets\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12\x14\n" +
-	"\x05chain\x18\x04 \x03(\fR\x05chainB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x05chain\x18\x04 \x03(\fR\x05chain\"T\n" +
+	"\x16ShowCertificateRequest\x12\x18\n" +
+	"\alocator\x18\x01 \x01(\tR\alocator\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"C\n" +
+	"\x17ShowCertificateResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06resultB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_keys_proto_rawDescOnce sync.Once
@@ -802,7 +904,7 @@ func file_perch_v1_keys_proto_rawDescGZIP() []byte {
 	return file_perch_v1_keys_proto_rawDescData
 }
 
-var file_perch_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_perch_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_perch_v1_keys_proto_goTypes = []any{
 	(*CreateJoinTokenRequest)(nil),  // 0: perch.v1.CreateJoinTokenRequest
 	(*CreateJoinTokenResponse)(nil), // 1: perch.v1.CreateJoinTokenResponse
@@ -815,18 +917,21 @@ var file_perch_v1_keys_proto_goTypes = []any{
 	(*KeyHolder)(nil),               // 8: perch.v1.KeyHolder
 	(*FetchKeysRequest)(nil),        // 9: perch.v1.FetchKeysRequest
 	(*FetchKeysResponse)(nil),       // 10: perch.v1.FetchKeysResponse
-	(*Result)(nil),                  // 11: perch.v1.Result
+	(*ShowCertificateRequest)(nil),  // 11: perch.v1.ShowCertificateRequest
+	(*ShowCertificateResponse)(nil), // 12: perch.v1.ShowCertificateResponse
+	(*Result)(nil),                  // 13: perch.v1.Result
 }
 var file_perch_v1_keys_proto_depIdxs = []int32{
-	11, // 0: perch.v1.CreateJoinTokenResponse.result:type_name -> perch.v1.Result
-	11, // 1: perch.v1.JoinResponse.result:type_name -> perch.v1.Result
-	11, // 2: perch.v1.RevokeHostResponse.result:type_name -> perch.v1.Result
+	13, // 0: perch.v1.CreateJoinTokenResponse.result:type_name -> perch.v1.Result
+	13, // 1: perch.v1.JoinResponse.result:type_name -> perch.v1.Result
+	13, // 2: perch.v1.RevokeHostResponse.result:type_name -> perch.v1.Result
 	8,  // 3: perch.v1.GetKeyRotationResponse.behind:type_name -> perch.v1.KeyHolder
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	13, // 4: perch.v1.ShowCertificateResponse.result:type_name -> perch.v1.Result
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_keys_proto_init() }
@@ -841,7 +946,7 @@ func file_perch_v1_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_keys_proto_rawDesc), len(file_perch_v1_keys_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,6 +135,9 @@ const (
 	StoreServiceGetKeyRotationProcedure = "/perch.v1.StoreService/GetKeyRotation"
 	// StoreServiceFetchKeysProcedure is the fully-qualified name of the StoreService's FetchKeys RPC.
 	StoreServiceFetchKeysProcedure = "/perch.v1.StoreService/FetchKeys"
+	// StoreServiceShowCertificateProcedure is the fully-qualified name of the StoreService's
+	// ShowCertificate RPC.
+	StoreServiceShowCertificateProcedure = "/perch.v1.StoreService/ShowCertificate"
 	// StoreServiceFinishUpgradeProcedure is the fully-qualified name of the StoreService's
 	// FinishUpgrade RPC.
 	StoreServiceFinishUpgradeProcedure = "/perch.v1.StoreService/FinishUpgrade"
@@ -229,6 +232,8 @@ type StoreServiceClient interface {
 	GetKeyRotation(context.Context, *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error)
 	// Gives a node the present key. Any replica answers, and needs no majority.
 	FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error)
+	// Records that a host which has not registered anew runs with the caller's certificate. Agents call it.
+	ShowCertificate(context.Context, *connect.Request[ShowCertificateRequest]) (*connect.Response[ShowCertificateResponse], error)
 	// Raises the cluster version for good, if every node answers that it supports the new one.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
@@ -512,6 +517,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("FetchKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		showCertificate: connect.NewClient[ShowCertificateRequest, ShowCertificateResponse](
+			httpClient,
+			baseURL+StoreServiceShowCertificateProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ShowCertificate")),
+			connect.WithClientOptions(opts...),
+		),
 		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
 			httpClient,
 			baseURL+StoreServiceFinishUpgradeProcedure,
@@ -596,6 +607,7 @@ type storeServiceClient struct {
 	revokeHost      *connect.Client[RevokeHostRequest, RevokeHostResponse]
 	getKeyRotation  *connect.Client[GetKeyRotationRequest, GetKeyRotationResponse]
 	fetchKeys       *connect.Client[FetchKeysRequest, FetchKeysResponse]
+	showCertificate *connect.Client[ShowCertificateRequest, ShowCertificateResponse]
 	finishUpgrade   *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 	changeReplicas  *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
 	backup          *connect.Client[BackupRequest, BackupResponse]
@@ -819,6 +831,11 @@ func (c *storeServiceClient) FetchKeys(ctx context.Context, req *connect.Request
 	return c.fetchKeys.CallUnary(ctx, req)
 }
 
+// ShowCertificate calls perch.v1.StoreService.ShowCertificate.
+func (c *storeServiceClient) ShowCertificate(ctx context.Context, req *connect.Request[ShowCertificateRequest]) (*connect.Response[ShowCertificateResponse], error) {
+	return c.showCertificate.CallUnary(ctx, req)
+}
+
 // FinishUpgrade calls perch.v1.StoreService.FinishUpgrade.
 func (c *storeServiceClient) FinishUpgrade(ctx context.Context, req *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
 	return c.finishUpgrade.CallUnary(ctx, req)
@@ -926,6 +943,8 @@ type StoreServiceHandler interface {
 	GetKeyRotation(context.Context, *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error)
 	// Gives a node the present key. Any replica answers, and needs no majority.
 	FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error)
+	// Records that a host which has not registered anew runs with the caller's certificate. Agents call it.
+	ShowCertificate(context.Context, *connect.Request[ShowCertificateRequest]) (*connect.Response[ShowCertificateResponse], error)
 	// Raises the cluster version for good, if every node answers that it supports the new one.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
@@ -1205,6 +1224,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("FetchKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceShowCertificateHandler := connect.NewUnaryHandler(
+		StoreServiceShowCertificateProcedure,
+		svc.ShowCertificate,
+		connect.WithSchema(storeServiceMethods.ByName("ShowCertificate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceFinishUpgradeHandler := connect.NewUnaryHandler(
 		StoreServiceFinishUpgradeProcedure,
 		svc.FinishUpgrade,
@@ -1329,6 +1354,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetKeyRotationHandler.ServeHTTP(w, r)
 		case StoreServiceFetchKeysProcedure:
 			storeServiceFetchKeysHandler.ServeHTTP(w, r)
+		case StoreServiceShowCertificateProcedure:
+			storeServiceShowCertificateHandler.ServeHTTP(w, r)
 		case StoreServiceFinishUpgradeProcedure:
 			storeServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		case StoreServiceChangeReplicasProcedure:
@@ -1520,6 +1547,10 @@ func (UnimplementedStoreServiceHandler) GetKeyRotation(context.Context, *connect
 
 func (UnimplementedStoreServiceHandler) FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.FetchKeys is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ShowCertificate(context.Context, *connect.Request[ShowCertificateRequest]) (*connect.Response[ShowCertificateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ShowCertificate is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/traffic.proto\x1a\x16perch/v1/upgrade.proto2\xcb\x1b\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/traffic.proto\x1a\x16perch/v1/upgrade.proto2\xa3\x1c\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -76,7 +76,8 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"RevokeHost\x12\x1b.perch.v1.RevokeHostRequest\x1a\x1c.perch.v1.RevokeHostResponse\x12S\n" +
 	"\x0eGetKeyRotation\x12\x1f.perch.v1.GetKeyRotationRequest\x1a .perch.v1.GetKeyRotationResponse\x12D\n" +
-	"\tFetchKeys\x12\x1a.perch.v1.FetchKeysRequest\x1a\x1b.perch.v1.FetchKeysResponse\x12P\n" +
+	"\tFetchKeys\x12\x1a.perch.v1.FetchKeysRequest\x1a\x1b.perch.v1.FetchKeysResponse\x12V\n" +
+	"\x0fShowCertificate\x12 .perch.v1.ShowCertificateRequest\x1a!.perch.v1.ShowCertificateResponse\x12P\n" +
 	"\rFinishUpgrade\x12\x1e.perch.v1.FinishUpgradeRequest\x1a\x1f.perch.v1.FinishUpgradeResponse\x12S\n" +
 	"\x0eChangeReplicas\x12\x1f.perch.v1.ChangeReplicasRequest\x1a .perch.v1.ChangeReplicasResponse\x12=\n" +
 	"\x06Backup\x12\x17.perch.v1.BackupRequest\x1a\x18.perch.v1.BackupResponse0\x01\x12O\n" +
@@ -126,60 +127,62 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*RevokeHostRequest)(nil),       // 38: perch.v1.RevokeHostRequest
 	(*GetKeyRotationRequest)(nil),   // 39: perch.v1.GetKeyRotationRequest
 	(*FetchKeysRequest)(nil),        // 40: perch.v1.FetchKeysRequest
-	(*FinishUpgradeRequest)(nil),    // 41: perch.v1.FinishUpgradeRequest
-	(*ChangeReplicasRequest)(nil),   // 42: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),           // 43: perch.v1.BackupRequest
-	(*FollowBackupRequest)(nil),     // 44: perch.v1.FollowBackupRequest
-	(*ReconcileRequest)(nil),        // 45: perch.v1.ReconcileRequest
-	(*ReopenRequest)(nil),           // 46: perch.v1.ReopenRequest
-	(*RegisterHostResponse)(nil),    // 47: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil),  // 48: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),    // 49: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),       // 50: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),          // 51: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),        // 52: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),       // 53: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),     // 54: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),     // 55: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),         // 56: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),       // 57: perch.v1.ListTasksResponse
-	(*ListOwnedTasksResponse)(nil),  // 58: perch.v1.ListOwnedTasksResponse
-	(*DeleteTasksResponse)(nil),     // 59: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),           // 60: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),     // 61: perch.v1.RestartTaskResponse
-	(*RestartTasksResponse)(nil),    // 62: perch.v1.RestartTasksResponse
-	(*NameTaskResponse)(nil),        // 63: perch.v1.NameTaskResponse
-	(*TaskHistoryResponse)(nil),     // 64: perch.v1.TaskHistoryResponse
-	(*GetTrafficResponse)(nil),      // 65: perch.v1.GetTrafficResponse
-	(*WatchResponse)(nil),           // 66: perch.v1.WatchResponse
-	(*MoveResponse)(nil),            // 67: perch.v1.MoveResponse
-	(*CancelMoveResponse)(nil),      // 68: perch.v1.CancelMoveResponse
-	(*DrainResponse)(nil),           // 69: perch.v1.DrainResponse
-	(*StartDrainResponse)(nil),      // 70: perch.v1.StartDrainResponse
-	(*CheckDrainResponse)(nil),      // 71: perch.v1.CheckDrainResponse
-	(*GetDrainResponse)(nil),        // 72: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),      // 73: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),     // 74: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),     // 75: perch.v1.CancelDrainResponse
-	(*SetPeeringResponse)(nil),      // 76: perch.v1.SetPeeringResponse
-	(*ListPeeringsResponse)(nil),    // 77: perch.v1.ListPeeringsResponse
-	(*BeginTermResponse)(nil),       // 78: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),    // 79: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),    // 80: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),       // 81: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),          // 82: perch.v1.StatusResponse
-	(*VouchResponse)(nil),           // 83: perch.v1.VouchResponse
-	(*CreateJoinTokenResponse)(nil), // 84: perch.v1.CreateJoinTokenResponse
-	(*JoinResponse)(nil),            // 85: perch.v1.JoinResponse
-	(*RevokeHostResponse)(nil),      // 86: perch.v1.RevokeHostResponse
-	(*GetKeyRotationResponse)(nil),  // 87: perch.v1.GetKeyRotationResponse
-	(*FetchKeysResponse)(nil),       // 88: perch.v1.FetchKeysResponse
-	(*FinishUpgradeResponse)(nil),   // 89: perch.v1.FinishUpgradeResponse
-	(*ChangeReplicasResponse)(nil),  // 90: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),          // 91: perch.v1.BackupResponse
-	(*FollowBackupResponse)(nil),    // 92: perch.v1.FollowBackupResponse
-	(*ReconcileResponse)(nil),       // 93: perch.v1.ReconcileResponse
-	(*ReopenResponse)(nil),          // 94: perch.v1.ReopenResponse
+	(*ShowCertificateRequest)(nil),  // 41: perch.v1.ShowCertificateRequest
+	(*FinishUpgradeRequest)(nil),    // 42: perch.v1.FinishUpgradeRequest
+	(*ChangeReplicasRequest)(nil),   // 43: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),           // 44: perch.v1.BackupRequest
+	(*FollowBackupRequest)(nil),     // 45: perch.v1.FollowBackupRequest
+	(*ReconcileRequest)(nil),        // 46: perch.v1.ReconcileRequest
+	(*ReopenRequest)(nil),           // 47: perch.v1.ReopenRequest
+	(*RegisterHostResponse)(nil),    // 48: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil),  // 49: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),    // 50: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),       // 51: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),          // 52: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),        // 53: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),       // 54: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),     // 55: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),     // 56: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),         // 57: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),       // 58: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil),  // 59: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),     // 60: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),           // 61: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),     // 62: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),    // 63: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),        // 64: perch.v1.NameTaskResponse
+	(*TaskHistoryResponse)(nil),     // 65: perch.v1.TaskHistoryResponse
+	(*GetTrafficResponse)(nil),      // 66: perch.v1.GetTrafficResponse
+	(*WatchResponse)(nil),           // 67: perch.v1.WatchResponse
+	(*MoveResponse)(nil),            // 68: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),      // 69: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),           // 70: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),      // 71: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),      // 72: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),        // 73: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),      // 74: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),     // 75: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),     // 76: perch.v1.CancelDrainResponse
+	(*SetPeeringResponse)(nil),      // 77: perch.v1.SetPeeringResponse
+	(*ListPeeringsResponse)(nil),    // 78: perch.v1.ListPeeringsResponse
+	(*BeginTermResponse)(nil),       // 79: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),    // 80: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),    // 81: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),       // 82: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),          // 83: perch.v1.StatusResponse
+	(*VouchResponse)(nil),           // 84: perch.v1.VouchResponse
+	(*CreateJoinTokenResponse)(nil), // 85: perch.v1.CreateJoinTokenResponse
+	(*JoinResponse)(nil),            // 86: perch.v1.JoinResponse
+	(*RevokeHostResponse)(nil),      // 87: perch.v1.RevokeHostResponse
+	(*GetKeyRotationResponse)(nil),  // 88: perch.v1.GetKeyRotationResponse
+	(*FetchKeysResponse)(nil),       // 89: perch.v1.FetchKeysResponse
+	(*ShowCertificateResponse)(nil), // 90: perch.v1.ShowCertificateResponse
+	(*FinishUpgradeResponse)(nil),   // 91: perch.v1.FinishUpgradeResponse
+	(*ChangeReplicasResponse)(nil),  // 92: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),          // 93: perch.v1.BackupResponse
+	(*FollowBackupResponse)(nil),    // 94: perch.v1.FollowBackupResponse
+	(*ReconcileResponse)(nil),       // 95: perch.v1.ReconcileResponse
+	(*ReopenResponse)(nil),          // 96: perch.v1.ReopenResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -225,63 +228,65 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	38, // 40: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
 	39, // 41: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
 	40, // 42: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
-	41, // 43: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
-	42, // 44: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	43, // 45: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	44, // 46: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
-	45, // 47: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	46, // 48: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
-	47, // 49: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	48, // 50: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	49, // 51: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	50, // 52: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	51, // 53: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	52, // 54: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	53, // 55: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	54, // 56: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	55, // 57: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	56, // 58: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	57, // 59: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	58, // 60: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	59, // 61: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	60, // 62: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	61, // 63: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	62, // 64: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	63, // 65: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	64, // 66: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	65, // 67: perch.v1.StoreService.GetTraffic:output_type -> perch.v1.GetTrafficResponse
-	66, // 68: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	67, // 69: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	68, // 70: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	69, // 71: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	70, // 72: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	71, // 73: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
-	69, // 74: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	72, // 75: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	73, // 76: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	74, // 77: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	75, // 78: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	76, // 79: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
-	77, // 80: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
-	78, // 81: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	79, // 82: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	80, // 83: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	81, // 84: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	82, // 85: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	83, // 86: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	84, // 87: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
-	85, // 88: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
-	86, // 89: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
-	87, // 90: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
-	88, // 91: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
-	89, // 92: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
-	90, // 93: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	91, // 94: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	92, // 95: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
-	93, // 96: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	94, // 97: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
-	49, // [49:98] is the sub-list for method output_type
-	0,  // [0:49] is the sub-list for method input_type
+	41, // 43: perch.v1.StoreService.ShowCertificate:input_type -> perch.v1.ShowCertificateRequest
+	42, // 44: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
+	43, // 45: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	44, // 46: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	45, // 47: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
+	46, // 48: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	47, // 49: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
+	48, // 50: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	49, // 51: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	50, // 52: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	51, // 53: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	52, // 54: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	53, // 55: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	54, // 56: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	55, // 57: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	56, // 58: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	57, // 59: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	58, // 60: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	59, // 61: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	60, // 62: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	61, // 63: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	62, // 64: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	63, // 65: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	64, // 66: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	65, // 67: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	66, // 68: perch.v1.StoreService.GetTraffic:output_type -> perch.v1.GetTrafficResponse
+	67, // 69: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	68, // 70: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	69, // 71: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	70, // 72: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	71, // 73: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	72, // 74: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	70, // 75: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	73, // 76: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	74, // 77: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	75, // 78: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	76, // 79: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	77, // 80: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
+	78, // 81: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
+	79, // 82: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	80, // 83: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	81, // 84: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	82, // 85: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	83, // 86: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	84, // 87: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	85, // 88: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
+	86, // 89: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
+	87, // 90: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
+	88, // 91: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
+	89, // 92: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
+	90, // 93: perch.v1.StoreService.ShowCertificate:output_type -> perch.v1.ShowCertificateResponse
+	91, // 94: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
+	92, // 95: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	93, // 96: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	94, // 97: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
+	95, // 98: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	96, // 99: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
+	50, // [50:100] is the sub-list for method output_type
+	0,  // [0:50] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -56,6 +56,8 @@ const (
 	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 23
 	// The host or router at `locator` is in the zone called `name`.
 	EventType_EVENT_TYPE_ZONE_SET EventType = 24
+	// A task that is still unknown after Reopen has no checkpoint any more. It keeps its version.
+	EventType_EVENT_TYPE_CHECKPOINT_ENDED EventType = 25
 )
 
 // Enum value maps for EventType.
@@ -86,6 +88,7 @@ var (
 		22: "EVENT_TYPE_STORE_REOPENED",
 		23: "EVENT_TYPE_PEERINGS_CHANGED",
 		24: "EVENT_TYPE_ZONE_SET",
+		25: "EVENT_TYPE_CHECKPOINT_ENDED",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -113,6 +116,7 @@ var (
 		"EVENT_TYPE_STORE_REOPENED":   22,
 		"EVENT_TYPE_PEERINGS_CHANGED": 23,
 		"EVENT_TYPE_ZONE_SET":         24,
+		"EVENT_TYPE_CHECKPOINT_ENDED": 25,
 	}
 )
 
@@ -2893,7 +2897,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\xe9\x05\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\x8a\x06\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2920,7 +2924,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
 	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16\x12\x1f\n" +
 	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x17\x12\x17\n" +
-	"\x13EVENT_TYPE_ZONE_SET\x10\x18B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x13EVENT_TYPE_ZONE_SET\x10\x18\x12\x1f\n" +
+	"\x1bEVENT_TYPE_CHECKPOINT_ENDED\x10\x19B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

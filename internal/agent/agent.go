@@ -29,6 +29,8 @@ type Config struct {
 	Self addr.Locator
 	// Member, if set, gives the name and stamp of the machine's own certificate.
 	Member func() (string, uint64)
+	// Dialers, if set, gives the tasks that only stand for a program's dials.
+	Dialers func() []addr.ID
 	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
 	Name, Rack string
 	Kinds      []string
@@ -99,7 +101,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.Path = path.New(now, lanes)
 	a.SpillTo(cfg.Ledger)
 	a.Keeper = handoff.New(handoff.Config{
-		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds, Member: cfg.Member,
+		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds, Member: cfg.Member, Dialers: cfg.Dialers,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
 		Releasing: cfg.Releasing, Conduits: cfg.Conduits, Version: cfg.Version,

@@ -103,15 +103,15 @@ func (a *app) storeReopenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var notice string
+		format := "The store is open, with %s to restart or delete.%s"
 		if reopened.Notice != "" {
-			notice = "\nNote: " + reopened.Notice
+			format = "The store is open, with %s to restart or delete.\nNote: %s"
 		}
 		return a.result(struct {
 			outcomeJSON
 			Lost   int    `json:"lost_tasks"`
 			Notice string `json:"notice,omitempty"`
-		}{committed, reopened.Lost, reopened.Notice}, "The store is open, with %s to restart or delete.%s", count(reopened.Lost, "lost task"), notice)
+		}{committed, reopened.Lost, reopened.Notice}, format, count(reopened.Lost, "lost task"), reopened.Notice)
 	})
 }
 

@@ -107,7 +107,7 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 		res.HostNameTaken = call.Msg.HostName != op.Name && m.Reserved(call.Msg.HostName)
 	})
 	if err == nil && o.Status == state.Committed && op.Invited == 0 && len(agents) > 1 && s.clusterVersion() >= version.V6 {
-		o, err = s.submitOnce(ctx, 0, &state.EndShared{At: op.From, Changed: agents}, nil)
+		_, err = s.submitOnce(ctx, 0, &state.EndShared{At: op.From, Changed: agents}, nil) // after a refusal, each agent shows its certificate
 	}
 	if res.Result = result(o); err == nil && o.Status == state.Committed {
 		res.KeysFile, res.AuthoritiesFile = issuer.KeysFile(), issuer.AuthoritiesFile()
@@ -175,6 +175,9 @@ func (s service) GetKeyRotation(ctx context.Context, _ *connect.Request[perchv1.
 // have, and a renewed certificate keeps its stamp.
 func (s service) FetchKeys(ctx context.Context, call *connect.Request[perchv1.FetchKeysRequest]) (*connect.Response[perchv1.FetchKeysResponse], error) {
 	s.learnKeys(call.Msg.Receipt)
+	if err := s.heedOvertaken(ctx, call.Msg.Receipt); err != nil {
+		return nil, err
+	}
 	var keys state.KeyState
 	err := s.inspect(ctx, func(time.Time) error {
 		if keys = s.core.Machine.Keys(); s.admittedInLostHistory(ctx, call.Msg.Receipt) {

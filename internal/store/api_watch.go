@@ -49,6 +49,7 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.TaskPassed:      perchv1.EventType_EVENT_TYPE_TASK_MOVED,
 	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
 	feed.TaskUnknown:     perchv1.EventType_EVENT_TYPE_TASK_UNKNOWN,
+	feed.CheckpointEnded: perchv1.EventType_EVENT_TYPE_CHECKPOINT_ENDED,
 	feed.StoreReopened:   perchv1.EventType_EVENT_TYPE_STORE_REOPENED,
 	feed.PeeringsChanged: perchv1.EventType_EVENT_TYPE_PEERINGS_CHANGED,
 	feed.ZoneSet:         perchv1.EventType_EVENT_TYPE_ZONE_SET,

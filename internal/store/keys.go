@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
@@ -15,6 +17,7 @@ import (
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/store/rollout"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -131,7 +134,9 @@ func (s service) tendKeys(ctx context.Context) {
 		switch own := s.cfg.Cluster.Grant(); {
 		case !v.Leading || own.Step < keys.Step:
 		case own.Step > keys.Step:
-			s.recallKeys(ctx, own)
+			if op := s.openReceipt(own.Receipt); op != nil {
+				_, _ = s.submitOnce(ctx, 0, op, nil) // it is refused until the store has greeted the fleet
+			}
 		case s.askKeys(ctx, keyLead{v.Term, keys.Step}, &led) == nil:
 			if wait.For(ctx, keyRound) && s.rollout.Over(time.Now()) && !keys.Settled() {
 				_, _ = s.submitOnce(ctx, 0, &state.AdvanceKeys{To: keys.Step + 1}, nil) // or the next round does
@@ -156,17 +161,45 @@ func (s service) followKeys(keys state.KeyState) {
 	}
 }
 
-// recallKeys gives the log what a receipt knows and it has lost.
-func (s service) recallKeys(ctx context.Context, own cluster.Grant) {
+// openReceipt returns the operation that gives the log what a receipt knows, or nil if that is not the cluster's.
+func (s service) openReceipt(receipt []byte) *state.RecallKeys {
 	issuer, err := s.cfg.Cluster.Issuer()
 	if err != nil {
-		return
+		return nil
 	}
-	step, note, ok := issuer.Open(own.Receipt)
+	step, note, ok := issuer.Open(receipt)
 	op := &state.RecallKeys{Step: step, Seed: issuer.Sum()}
-	if ok && json.Unmarshal(note, &op.Recent) == nil {
-		_, _ = s.submitOnce(ctx, 0, op, nil) // it is refused until the store has greeted the fleet
+	if !ok || json.Unmarshal(note, &op.Recent) != nil {
+		return nil
 	}
+	return op
+}
+
+// heedOvertaken logs the revocations in a receipt that is about to be replaced, if a restore has lost them. That fails
+// on a follower, so the node goes on to the leader.
+func (s service) heedOvertaken(ctx context.Context, receipt []byte) error {
+	op := s.openReceipt(receipt)
+	if op == nil {
+		return nil
+	}
+	var lost bool
+	err := s.inspect(ctx, func(time.Time) error {
+		m := s.core.Machine
+		loggable := m.Version() >= version.V6 && !s.core.Replica.HasEarlierBuild()
+		lost = loggable && m.Timeline() != 0 && op.Step <= m.Keys().Step && len(m.Forgotten(op.Recent)) > 0
+		return nil
+	})
+	if err != nil || !lost {
+		return err
+	}
+	own, cancel := context.WithCancel(context.Background()) // the write is the store's, and not the caller's
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	o, err := s.submitOnce(own, 0, op, nil)
+	if err == nil && o.Status != state.Committed {
+		err = connect.NewError(connect.CodeUnavailable, errors.New(o.Detail))
+	}
+	return err
 }
 
 // askKeys names the step to each node that has yet to confirm it.

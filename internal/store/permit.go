@@ -57,6 +57,8 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 	switch op := op.(type) {
 	case *state.RegisterHost:
 		return s.permitLocator(op.Locator)
+	case *state.ShowCertificate:
+		return s.permitLocator(op.Locator)
 	case *state.EndShared:
 		return s.permitLocator(op.At)
 	case *state.Admit: // which checks this too, but a revoked machine must not fill the log

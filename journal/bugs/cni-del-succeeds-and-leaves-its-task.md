@@ -13,3 +13,6 @@
 **Test.** `cni-del-succeeds-and-leaves-its-task`. It names a `namespaceDir`, so the directory for an unknown cluster has no test.
 
 **Cost.** An ADD reads three directories more.
+
+**A gap,** which an independent test found. With two agents at two addresses, a DEL between their starts left no mark. Now every DEL without a record leaves one, already heeded at the addresses where an agent has run.
+Once one has, there are at most 512, since runtimes repeat DELs. The test is `del-between-two-agents-starts-leaves-its-task`.

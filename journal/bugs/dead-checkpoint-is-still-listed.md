@@ -12,5 +12,5 @@ A cold move's copy, and a source's under a user's mover, need no process, and ar
 
 **Tests.** `dead-checkpoint-is-still-listed`, also with `DIES=b`, and `TestTheEndOfACheckpointIsAnEvent`.
 
-**Cost.** The event begins with cluster version 0.6. A task that a reopened store still has as unknown gets none, since that would call it lost.
-That is open as unknown-tasks-checkpoint-ends-unseen, and `TestTheEndOfAnUnknownTasksCheckpointIsAnEvent` is expected to fail.
+**Cost.** The event begins with cluster version 0.6. A task that a reopened store still had as unknown at first got none, since a new version would call it lost (unknown-tasks-checkpoint-ends-unseen).
+It now gets `checkpoint_ended`, a new kind of change that maps nothing: `TestTheEndOfAnUnknownTasksCheckpointIsAnEvent`.

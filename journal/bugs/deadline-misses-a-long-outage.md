@@ -2,10 +2,12 @@
 
 **Found by** reading the [fix for shorter ones](deadline-stands-still-without-a-leader.md).
 
-**How it shows.** If the next leader's process started during the outage, at most 30 s from before then come off a drain's deadline. The drain is late.
+**How it shows.** If the next leader's machine rebooted during the outage, at most 30 s from before then come off a drain's deadline. The drain is late.
 
 **Cause.** That leader has only its wall clock and the last leader's, and clocks may disagree or jump. Believing them could move tasks cold too early, which loses their memory.
 
-**Not built.** The uptime that a replica saves beside its mark would measure an outage without a reboot. After one, a long outage and a jump of the clocks look the same.
+**Fixed where only the process restarted.** A replica saves its machine's uptime every 10 s, and the wall clocks are believed as far as that bears them out. With all three replicas down for 50 s,
+a drain with a deadline of 70 s took 86 s before and 65 s after (`deadline-misses-a-long-restart`, one run each). See also `TestADeadlineCountsAnOutageThatTheUptimeBearsOut` and `TestARestartedReplicaKnowsItsDowntime`.
 
-**Test.** `TestADeadlineCountsAllOfALongOutage` is expected to fail.
+**After a reboot** the replica has the same disk and clocks, whether the outage was long or its clock came back ahead. Routers that ran throughout could tell, which was not built.
+`TestADeadlineCountsAllOfALongOutage` is expected to fail.

@@ -14,3 +14,4 @@
 **What stays open, and cannot be cured.** The uptime may not show the revert: the hypervisor sets that clock forward, or the loss is within the second of slack and the drift since C last heard of A.
 A and C then have the same bytes, messages and clocks as if A's process had been paused and the leader had died before those commits. There a majority must serve, so it serves here.
 The store halts when the old leader, or a router or host that is ahead, is heard. `TestARevertedReplicaMakesNoMajorityWithOneThatLags` is expected to fail.
+The same holds if C last ran release 0.5, which kept no uptimes: `reverted-replica-meets-one-that-is-being-upgraded`, from an independent test. Its control, in which the two must serve, gives C the same bytes.

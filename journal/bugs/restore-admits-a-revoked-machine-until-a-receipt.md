@@ -10,4 +10,6 @@
 and the revoked machine's datagrams would pass all the same. A router's continuous backup has the revocation, so restoring that avoids it.
 
 **Test.** `TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt` is expected to fail.
-So is `TestARevocationBeforeAnyReceiptHidesNoEarlierOne`: a new revocation in that time takes the key past the receipts, which are then ignored for good.
+
+**A worse case is fixed.** A new revocation in that time took the key past the receipts, which were then ignored for good. A replica now compares each receipt with its state before it replaces that,
+and the leader logs what is missing and replaces the key again. A follower fails the call, so such a node needs a leader to fetch its key. `TestARevocationBeforeAnyReceiptHidesNoEarlierOne` shows the rule; no script was run for it.

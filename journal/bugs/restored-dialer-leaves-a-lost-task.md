@@ -1,9 +1,9 @@
-# A crashed dialer still left a lost task (partly open)
+# A crashed dialer still left a lost task
 
-**Found by** reading the fix for `crashed-dialer-leaves-a-lost-task`. Both cases were shown by unit tests only.
+**Found by** reading the fix for `crashed-dialer-leaves-a-lost-task`.
 
-**In mid-move, fixed.** A program crashed while a drain tried to move the task of its dials. The move's end lost the task without asking whose it was. It now deletes it:
+**In mid-move.** A program crashed while a drain tried to move the task of its dials. The move's end lost the task without asking whose it was. It now deletes it:
 `TestADialerThatAMoveLosesIsDeleted`. That costs nothing, and begins with cluster version 0.6. It needs one host's word, so the task is still lost if both are gone.
 
-**After a restore, open.** A host's account does not say which of a program's tasks listen, so the store takes each that its backup lacks for a listener, which it must not delete.
-A fix needs a new field in the account, and was not built. `TestADialerThatARestoreFoundIsDeletedAtItsCrash` is expected to fail.
+**After a restore.** A host's account did not say which of a program's tasks listen, so the store took each that its backup lacked for a listener, which it must not delete.
+The account now marks dialers, with a bit that earlier releases ignore on a running copy. The tests are `TestADialerThatARestoreFoundIsDeletedAtItsCrash` and `restored-dialer-leaves-a-lost-task`.

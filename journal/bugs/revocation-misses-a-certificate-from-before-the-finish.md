@@ -1,14 +1,20 @@
-# A revocation misses a certificate that was taken before version 0.6 (open)
+# The store did not know which certificate a host had
 
-**Found by** an independent test of the operator's tools through an upgrade.
+**Found by** independent tests of the operator's tools through an upgrade, and of the store's fixes.
 
-**How it shows.** Under 0.5, a running host's machine took a token with another name. After the finish its host is revoked, and that certificate still works.
+**How it showed.** Under 0.5, a running host's machine took a token with another name. After the finish its host was revoked, and that certificate still worked.
+A change-over under 0.5 also counted for a host with a directory of its own, which the first revocation cut off. And under 0.6, an agent that was stopped during a change-over kept the shared certificate alive for good.
 
-**Cause.** The log of 0.5 has no room for where a token was used, and an agent with `--namespaces` does not register again.
+**Cause.** The store learned of a certificate at a registration, or guessed at a join. An agent with `--namespaces` does not register again.
+
+**Fix.** An agent calls `ShowCertificate` when it starts without registering, when its certificate's name changes, and when the cluster version rises. The store logs only what differs.
+Before the finish the leader keeps it in memory, and `perch upgrade finish` logs it before it answers.
 
 **Dropped on paper.** Ending every certificate that has no host would end those of spare machines. Refusing while one exists could never be cleared.
-Agents could report their certificates once the version rises, which takes a new call and operation, and was not built.
 
-**Test.** `revocation-misses-a-certificate-from-before-the-finish` is expected to fail.
-So is `TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff`: 0.5 recorded a change-over for every host at the address,
-so the first revocation cuts off one with a directory of its own.
+**Tests.** `revocation-misses-a-certificate-from-before-the-finish`, `agent-stopped-in-a-change-over-keeps-the-shared-certificate-for-good`, `TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff` and
+`TestAnAgentThatMissedAChangeOverEndsTheSharedCertificateAsItStarts`.
+
+**Cost.** A call and an operation of version 0.6. After the finish every agent calls the leader once, spread over 30 s.
+
+**What is left.** If the leader has changed since the agent started, the store knows only after that call, and never if the machine is cut off first. `TestARevocationNeedsNoWordOfACertificateFromBeforeTheFinish` is expected to fail.

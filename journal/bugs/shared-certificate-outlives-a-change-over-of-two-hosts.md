@@ -7,7 +7,8 @@
 **Cause.** The store could not tell whether the second host had a directory of its own.
 
 **Fix.** Each agent locks a byte of its directory, numbered by its locator. The join reads the locks, and the store ends the certificate if they cover its hosts at that address.
-A file was rejected on paper: it would outlive its agent, and the directory may be read-only. An agent that is stopped during the join still keeps the certificate alive, until the next revocation.
+A file was rejected on paper: it would outlive its agent, and the directory may be read-only. An agent that is stopped during the join keeps the certificate alive until it [starts again](revocation-misses-a-certificate-from-before-the-finish.md), or is retired before a revocation.
+Until then the store has heard the same as if that agent had a directory of its own, where it must be let back in.
 That is open as stopped-agent-keeps-the-shared-certificate, and `TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped` is expected to fail.
 
 **Tests.** `TestAChangeOverOfTwoHostsInOneDirectoryEndsTheSharedCertificate` and `shared-certificate-outlives-a-change-over-of-two-hosts`.

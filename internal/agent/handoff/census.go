@@ -76,6 +76,10 @@ func (k *Keeper) takeCount(base uint64) *count {
 			h.Member, h.Stamp = k.cfg.Member()
 		}
 	}
+	var dialers []addr.ID
+	if k.Version() >= version.V6 && k.cfg.Dialers != nil {
+		dialers = k.cfg.Dialers()
+	}
 	epochs := make(map[addr.ID]uint32, len(k.tasks))
 	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
 		t := k.tasks[id]
@@ -86,6 +90,7 @@ func (k *Keeper) takeCount(base uint64) *count {
 		case departed:
 			c.Stage, c.Checkpoint = census.Released, k.checkpointOf(t) != nil
 		default:
+			c.Dials = slices.Contains(dialers, id)
 		}
 		if t.move != nil {
 			c.Move, c.Peer = t.move.id, t.move.peer

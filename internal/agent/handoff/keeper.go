@@ -23,6 +23,8 @@ type Config struct {
 	Self addr.Locator
 	// Member, if set, gives the name and stamp of the machine's own certificate.
 	Member func() (string, uint64)
+	// Dialers, if set, gives the tasks that only stand for a program's dials.
+	Dialers func() []addr.ID
 	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
 	Name, Rack string
 	Kinds      []string

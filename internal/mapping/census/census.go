@@ -61,6 +61,8 @@ type Copy struct {
 	Peer    addr.Locator  // its other host, which release 0.4 does not name
 	// Checkpoint says that a copy which does not run has the task's whole state.
 	Checkpoint bool
+	// Dials says that a running copy only stands for a program's dials.
+	Dials bool
 }
 
 // A Host is a host's account of itself.

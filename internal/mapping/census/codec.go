@@ -47,10 +47,11 @@ const (
 )
 
 // hasPeer is added to the stage of a copy that names one, hasTenant likewise, and isCheckpoint to that of one which is.
+// On a running copy that bit means Dials, and earlier releases ignore it there.
 const hasPeer, isCheckpoint, hasTenant = 4, 8, 16
 
 func (c *Copy) markedStage() uint64 {
-	if c.Checkpoint {
+	if c.Checkpoint || c.Dials {
 		return uint64(c.Stage) | isCheckpoint
 	}
 	return uint64(c.Stage)
@@ -207,10 +208,11 @@ func (c *Copy) read(r *packed.Reader) {
 		c.Kind = string(kind)
 	}
 	stage := r.UpTo(uint64(Released) | hasPeer | isCheckpoint | hasTenant)
-	c.Checkpoint = stage&isCheckpoint != 0
 	if c.Stage, c.Move, c.Peer = Stage(stage&^(hasPeer|isCheckpoint|hasTenant)), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
 		c.Peer = addr.Locator(r.Uint())
 	}
+	marked := stage&isCheckpoint != 0
+	c.Checkpoint, c.Dials = marked && c.Stage != Running, marked && c.Stage == Running
 	if c.Tenant = addr.DefaultTenant; stage&hasTenant != 0 {
 		if c.Tenant = ReadTenant(r); c.Tenant == addr.DefaultTenant {
 			r.Failf("task %d lacks its tenant", uint64(c.ID))

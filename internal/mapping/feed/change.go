@@ -51,6 +51,7 @@ const (
 	StoreReopened   // nothing
 	PeeringsChanged // nothing; only the store and the hosts hold them
 	ZoneSet         // Locator of a host or a router, perhaps Host, and the zone's Name
+	CheckpointEnded // ID and Epoch of an unclaimed task, which keeps its version and so stays unclaimed
 )
 
 var kindNames = [...]string{
@@ -64,7 +65,7 @@ var kindNames = [...]string{
 	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
 	NoticeGiven: "notice given", NoticeWithdrawn: "notice withdrawn",
 	TaskUnknown: "task unknown", StoreReopened: "store reopened", PeeringsChanged: "peerings changed",
-	ZoneSet: "zone set",
+	ZoneSet: "zone set", CheckpointEnded: "checkpoint ended",
 }
 
 func (k Kind) String() string {

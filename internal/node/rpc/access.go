@@ -78,6 +78,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRevokeHostProcedure:      admins,
 	perchv1.StoreServiceGetKeyRotationProcedure:  readers,
 	perchv1.StoreServiceFetchKeysProcedure:       {cluster.Admin, cluster.Host, cluster.Router, cluster.Replica},
+	perchv1.StoreServiceShowCertificateProcedure: {cluster.Host},
 	perchv1.StoreServiceSetPeeringProcedure:      admins,
 	perchv1.StoreServiceGetTrafficProcedure:      readers,
 	perchv1.StoreServiceListPeeringsProcedure:    readers,

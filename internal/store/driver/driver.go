@@ -34,8 +34,12 @@ type Config struct {
 	Sender wire.Sender
 	// SendRetired, if set, is Sender for a fence under each datagram key that has been replaced.
 	SendRetired func(to addr.Locator, fence *wire.Orders)
-	Rand        *rand.Rand
-	Logger      *slog.Logger // nil discards
+	// HasEarlierBuild, if set, reports whether some replica lacks what cluster version 0.6 gained after its first build.
+	HasEarlierBuild func() bool
+	// Downtime, if set, returns for how long the replica is known to have been down before this run.
+	Downtime func() time.Duration
+	Rand     *rand.Rand
+	Logger   *slog.Logger // nil discards
 }
 
 // Stats counts a driver's work.
@@ -62,7 +66,8 @@ type Driver struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 
-	sendRetired func(addr.Locator, *wire.Orders)
+	sendRetired     func(addr.Locator, *wire.Orders)
+	hasEarlierBuild func() bool
 
 	state       replica.State
 	leader      *leader // nil unless leading
@@ -71,12 +76,13 @@ type Driver struct {
 	relay       presence.Relay
 	absence     absence
 	standstill  standstill
-	upgrading   bool      // the state has lacked an id, and no router has since been heard with the one that it took
-	fleetMissed int       // the prober's rounds since a router or a host answered
-	beat        time.Time // when the routers are next told
-	offerAt     time.Time // when the silent ones are next sought
-	offers      uint64    // rounds of that so far
-	now         time.Time // of the latest Tick
+	downtime    func() time.Duration // nil once a leader has added to the log that this run began with
+	upgrading   bool                 // the state has lacked an id, and no router has since been heard with the one that it took
+	fleetMissed int                  // the prober's rounds since a router or a host answered
+	beat        time.Time            // when the routers are next told
+	offerAt     time.Time            // when the silent ones are next sought
+	offers      uint64               // rounds of that so far
+	now         time.Time            // of the latest Tick
 	stats       Stats
 }
 
@@ -125,7 +131,7 @@ func New(now time.Time, cfg Config) *Driver {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger,
-		sendRetired: cfg.SendRetired, now: now}
+		sendRetired: cfg.SendRetired, downtime: cfg.Downtime, hasEarlierBuild: cfg.HasEarlierBuild, now: now}
 }
 
 // SetState must be given every change of the replica's state.

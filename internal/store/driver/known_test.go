@@ -10,18 +10,32 @@ import (
 	"perch.example/perch/tests/known"
 )
 
-func TestADeadlineCountsAllOfALongOutage(t *testing.T) {
+// leftAfterOutage returns how much of 10 minutes a drain has left, once the replica has been down for 5 by the wall clock.
+func leftAfterOutage(t *testing.T, byUptime time.Duration) time.Duration {
 	r := newRig(t, 2, 1)
 	r.create(1, "h0")
 	asked := r.ask(&state.StartDrain{Selection: hosts("h0"), Paused: true, Deadline: 10 * time.Minute})
 	r.await(asked, state.Open)
 	r.now = r.now.Add(5 * time.Minute)
-	r.Driver = New(r.now, Config{Machine: r.m, Log: r, Sender: r, Rand: r.rng})
+	r.Driver = New(r.now, Config{Machine: r.m, Log: r, Sender: r, Rand: r.rng, Downtime: func() time.Duration { return byUptime }})
 	r.SetState(r.now, replica.State{Term: r.term})
 	r.elect()
 	r.run(10 * ms)
+	return r.leader.drains[r.m.Drain(asked.cmd.Key())].timeLeft(r.now)
+}
+
+func TestADeadlineCountsAnOutageThatTheUptimeBearsOut(t *testing.T) {
+	if left := leftAfterOutage(t, 5*time.Minute-10*time.Second); (left - 5*time.Minute).Abs() > 2*time.Second {
+		t.Errorf("%v is left, and not 5 minutes", left)
+	}
+	if left := leftAfterOutage(t, time.Second); left < 9*time.Minute {
+		t.Errorf("a jump of the clock leaves %v", left)
+	}
+}
+
+func TestADeadlineCountsAllOfALongOutage(t *testing.T) {
 	var symptom error
-	if left := r.leader.drains[r.m.Drain(asked.cmd.Key())].timeLeft(r.now); left > 5*time.Minute+time.Second {
+	if left := leftAfterOutage(t, 0); left > 5*time.Minute+time.Second {
 		symptom = fmt.Errorf("%v is left, and not 5 minutes", left)
 	}
 	known.Fails(t, "deadline-misses-a-long-outage", symptom)

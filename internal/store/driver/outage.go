@@ -24,6 +24,9 @@ func (d *Driver) watchClock(now time.Time) {
 	switch led := d.state.Leading || d.state.Leader != 0 && d.state.Leader != d.self; {
 	case clock == s.clock && stamp.Equal(s.stamp) && !s.since.IsZero():
 	case led || !s.seen:
+		if led && !s.since.IsZero() {
+			d.downtime = nil
+		}
 		*s = standstill{clock, stamp, now, led && d.state.Serving}
 	default: // an election commits what the last leader proposed long ago
 		later := min(max(clock-s.clock, stamp.Sub(s.stamp)), now.Sub(s.since))
@@ -37,7 +40,11 @@ func (d *Driver) outage(now time.Time) time.Duration {
 	if s.seen || s.stamp.IsZero() {
 		return now.Sub(s.since)
 	}
-	return max(now.Sub(s.since), min(now.Sub(s.stamp), maxUnseen))
+	believed := maxUnseen
+	if d.downtime != nil && d.downtime() > 0 {
+		believed += d.downtime() + now.Sub(s.since)
+	}
+	return max(now.Sub(s.since), min(now.Sub(s.stamp), believed))
 }
 
 // chargeOutage takes the time without a leader off the deadline. It goes through the log, ahead of any request, so

@@ -126,8 +126,10 @@ func (d *Driver) givenUp(at addr.Locator, incarnation uint64) bool {
 func (l *leader) callRoll(now time.Time) {
 	due, hosts := int(now.Sub(l.began)/beatInterval), l.m.Hosts()
 	for l.slot = max(l.slot, due-rollCatchUp); l.slot < due; l.slot++ {
-		for i, abandoned := l.slot%rollSlots, l.m.Abandoned(); i < len(abandoned); i += rollSlots {
-			l.fenceUnderEveryKey(abandoned[i])
+		for _, abandoned := range l.m.Abandoned(l.slot / rollSlots) {
+			for i := l.slot % rollSlots; i < len(abandoned); i += rollSlots {
+				l.fenceUnderEveryKey(abandoned[i])
+			}
 		}
 		for i := l.slot % rollSlots; i < len(hosts); i += rollSlots {
 			switch h := hosts[i]; {

@@ -36,6 +36,16 @@ type Laggard struct {
 // version returns the cluster version that the leader writes in.
 func (l *leader) version() version.Number { return l.m.Version() }
 
+func (l *leader) besideEarlierBuild() bool { return l.hasEarlierBuild != nil && l.hasEarlierBuild() }
+
+// amend marks a command for its new rule, unless some replica lacks that.
+func (l *leader) amend(cmd state.Command) state.Command {
+	if l.besideEarlierBuild() && !cmd.FirstBuildAmends() {
+		return cmd
+	}
+	return l.m.Amend(cmd)
+}
+
 func (l *leader) hearServersRelease(now time.Time, from addr.Locator, m *wire.Hello) {
 	if m.Old || l.m.HostAt(from) != nil {
 		return

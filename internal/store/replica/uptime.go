@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/store/replica/wal"
 )
@@ -53,6 +54,8 @@ type uptimes struct {
 	bounds   []uptimeBound
 	nextSave time.Duration
 	saving   bool
+	downtime time.Duration
+	untold   []addr.Locator // the replicas whose last message had none
 }
 
 func appendUptimes(b []byte, all []uptime) []byte {
@@ -133,10 +136,10 @@ func (c *Core) rejoinStopped(lost time.Duration) {
 	c.takeFreshID(running)
 }
 
-// saveUptimes keeps the bounds through a crash, which is one way to lag.
+// saveUptimes keeps the bounds through a crash, which is one way to lag. They also date the crash.
 func (c *Core) saveUptimes() {
 	u := &c.uptimes
-	if len(u.bounds) == 0 || u.saving || c.clock < u.nextSave {
+	if c.cfg.Uptime == nil || u.saving || c.clock < u.nextSave {
 		return
 	}
 	u.saving, u.nextSave = true, c.clock+uptimesSavedEvery
@@ -160,8 +163,27 @@ func (c *Core) loadUptimes() error {
 	if err := cmp.Or(err, malformed); err != nil {
 		return fmt.Errorf("read the other replicas' uptimes: %w", err)
 	}
+	if len(all) > 0 {
+		c.uptimes.downtime = max(c.cfg.Uptime()-all[0].least-uptimesSavedEvery, 0)
+	}
 	for i := 1; i < len(all); i++ {
 		c.uptimes.bounds = append(c.uptimes.bounds, uptimeBound{all[i], all[0].least})
 	}
 	return nil
+}
+
+// Downtime returns for how long the replica was down before this run, at least. It is zero after a reboot.
+func (c *Core) Downtime() time.Duration { return c.uptimes.downtime }
+
+func (c *Core) noteBuild(from addr.Locator, m *raftMessage) {
+	u := &c.uptimes
+	u.untold = slices.DeleteFunc(u.untold, func(at addr.Locator) bool { return at == from })
+	if c.cfg.Uptime != nil && len(m.uptimes) == 0 {
+		u.untold = append(u.untold, from)
+	}
+}
+
+// HasEarlierBuild reports whether a member was last heard from a build that tells no uptimes.
+func (c *Core) HasEarlierBuild() bool {
+	return slices.ContainsFunc(c.uptimes.untold, func(at addr.Locator) bool { return slices.Contains(c.Members(), at) })
 }

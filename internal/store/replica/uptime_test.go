@@ -85,3 +85,13 @@ func FuzzParseUptimes(f *testing.F) {
 		}
 	})
 }
+
+func TestARestartedReplicaKnowsItsDowntime(t *testing.T) {
+	w, leader, _ := timedWorld(t)
+	crash(leader)
+	w.run(time.Minute)
+	start(leader)
+	if down := leader.Downtime(); down < time.Minute-uptimesSavedEvery-time.Second || down > time.Minute+time.Second {
+		t.Errorf("it was down for a minute, and not %v", down)
+	}
+}

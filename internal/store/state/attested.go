@@ -29,10 +29,9 @@ func (m *Machine) peeringsInDoubt() bool {
 	return m.Closed() && len(m.tenancy.peerings.Pairs) > 0 && m.attested != attested(m.Timeline()) && !slices.ContainsFunc(m.hosts, rejoined)
 }
 
-// Unpeerings returns the operations that must follow a Reopen at a cluster version where that cannot end peerings itself,
-// and what to tell the operator.
+// Unpeerings returns the operations that must follow a Reopen which is not amended, and what to tell the operator.
 func (m *Machine) Unpeerings() (ops []*SetPeering, notice string) {
-	if m.edition >= edition4 || !m.peeringsInDoubt() {
+	if !m.peeringsInDoubt() {
 		return nil, ""
 	}
 	return m.unpeerAll()

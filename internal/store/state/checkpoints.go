@@ -109,16 +109,18 @@ func (m *Machine) discardCheckpoint(t addr.Mapping) {
 	m.noteEmpty(h)
 }
 
-// repeatLoss tells watchers of a change to a lost task. It would make an unknown one lost, so it passes over that.
+// repeatLoss tells watchers of a change to a lost task.
 func (m *Machine) repeatLoss(id addr.ID, detail string) {
 	t := m.mapping(id)
-	if t.Locator != 0 || m.feed.Unclaimed(t) && !m.Closed() {
+	if t.Locator != 0 {
 		return
 	}
 	defer m.because(Why{Cause: TaskFailed, Detail: detail})()
 	kind := feed.TaskLost
 	if m.Closed() {
 		kind = feed.TaskUnknown
+	} else if m.feed.Unclaimed(t) {
+		kind = feed.CheckpointEnded
 	}
 	repeat := func() { m.change(kind, id, 0, t.Epoch) }
 	for _, h := range m.hosts {

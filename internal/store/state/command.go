@@ -84,7 +84,8 @@ const (
 	opRecallKeys
 	opSetPeering
 	opSetZone
-	opEndShared // needs edition 4
+	opEndShared // and every later one needs edition 4
+	opShowCertificate
 )
 
 var newOp = [...]func() Op{
@@ -137,6 +138,8 @@ var newOp = [...]func() Op{
 	opSetPeering:    func() Op { return new(SetPeering) },
 	opSetZone:       func() Op { return new(SetZone) },
 	opEndShared:     func() Op { return new(EndShared) },
+
+	opShowCertificate: func() Op { return new(ShowCertificate) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

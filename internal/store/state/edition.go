@@ -54,6 +54,18 @@ func (m *Machine) Amend(c Command) Command {
 	return c
 }
 
+// FirstBuildAmends reports whether the first build with edition 4 has the command's amended rule. That build takes the
+// mark on any other, and applies the old rule.
+func (c Command) FirstBuildAmends() bool {
+	return slices.Contains([]opcode{opRegisterHost, opSwitchOff, opCordon, opStartDrain, opUpdateDrain}, c.op.opcode())
+}
+
+// FirstBuildReads reports whether that build has the command's operation.
+func (c Command) FirstBuildReads() bool { return c.op.opcode() < opEndShared }
+
+// Amended reports whether Amend has marked the command.
+func (c Command) Amended() bool { return c.encoded[0]&amendedBit != 0 }
+
 // added codes the fields that a type gained in an edition. Data from before it leaves them zero. While
 // they are all zero they add nothing to a hash, so digests and the contents of requests stay as they were.
 // In an Outcome, which is kept in its hashed form, they must come last. Writing an earlier edition leaves them out.

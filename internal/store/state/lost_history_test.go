@@ -395,3 +395,47 @@ func TestARevocationSwitchesOffEveryHostOfACertificateThatItEnds(t *testing.T) {
 		t.Error("a host that is cut off is listed as active")
 	}
 }
+
+func TestARevocationBeforeAnyReceiptHidesNoEarlierOne(t *testing.T) {
+	lost := newWorld(t, 2)
+	w := lost.branch(0)
+	lost.must(&Revoke{Name: name(0), Seed: 1}, Committed)
+	w.must(&Revoke{Name: name(1), Seed: 1, Force: true}, Committed)
+	for _, history := range []*world{lost, w} {
+		history.must(&AdvanceKeys{To: 1}, Committed)
+	}
+	w.amending = true
+	w.do(&RecallKeys{Step: 1, Seed: 1, Recent: lost.Keys().Recent})
+	if !w.shutOut(name(0)) {
+		t.Error("the receipt is ignored")
+	}
+}
+
+func TestADialerThatARestoreFoundIsDeletedAtItsCrash(t *testing.T) {
+	lost := &world{Machine: Founded(), t: t}
+	lost.must(&RegisterHost{Name: name(0), Rack: "r", Locator: locator(0), Kinds: []string{wire.ProgramKind}}, Committed)
+	w := lost.branch(0)
+	lost.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Args: wire.ProgramToken, Count: 1, Host: name(0), Owner: wire.DialerOwner}}}, Committed)
+	account := lost.account(0)
+	account.Copies[0].Dials = true
+	w.rejoin(locator(0), account)
+	w.must(&Reopen{}, Committed)
+	if w.register(0); w.Counts().LostTasks > 0 {
+		t.Error("it is lost")
+	}
+}
+
+func TestTheEndOfAnUnknownTasksCheckpointIsAnEvent(t *testing.T) {
+	backup := newWorld(t, 2)
+	id := backup.createOn(0, 1)
+	w, keeper := backup.branch(0), backup.account(0)
+	keeper.Copies = []census.Copy{{ID: id, Epoch: 1, Kind: kind, Stage: census.Lost, Move: 9, Checkpoint: true}}
+	w.rejoin(locator(0), keeper)
+	w.must(&Reopen{LeaveSilent: true}, Committed)
+	before := w.Revision()
+	w.amending = true
+	w.must(&Failed{Host: w.host(0).ID, Incarnation: w.host(0).Incarnation, Task: id, Epoch: 1}, Committed)
+	if w.Revision() == before || !w.feed.Unclaimed(w.mapping(id)) {
+		t.Error("there is none, or it has made the task lost")
+	}
+}

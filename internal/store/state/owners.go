@@ -84,15 +84,19 @@ func (m *Machine) keepOwners(h *Host, lose func()) {
 	m.edit(h, func() { h.owned = owned })
 }
 
-// withPrograms adds the programs that a host's account has mapped to it. That does not tell which of them listen, so each may.
+// withPrograms adds the programs that a host's account has mapped to it. Each may listen, unless it says otherwise.
 func withPrograms(owned []ownership, at addr.Locator, found *census.Host, tasks *table.Table) []ownership {
 	known := len(owned)
 	for c := range found.All() {
 		if c.Kind != wire.ProgramKind || len(owned) >= MaxOwned || slices.ContainsFunc(owned[:known], func(o ownership) bool { return o.ID == c.ID }) {
 			continue
 		}
+		owner := uint64(wire.ListenerOwner)
+		if c.Dials {
+			owner = wire.DialerOwner
+		}
 		if t, _ := tasks.Get(c.ID); t.Locator == at {
-			owned = append(owned, ownership{Ref{c.ID, t.Version}, wire.ListenerOwner})
+			owned = append(owned, ownership{Ref{c.ID, t.Version}, owner})
 		}
 	}
 	return owned

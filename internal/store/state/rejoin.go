@@ -208,6 +208,7 @@ func (m *Machine) settleCopies(h *Host, copies []census.Copy) (kept []census.Cop
 		if t := m.mapping(c.ID); t.Version != h.Uncounted {
 			m.order(h, order{op: wire.OpFound, task: t})
 		}
+		c.Dials = c.Dials && m.edition >= edition4
 		if kept = append(kept, c); m.kinds.of(c.ID) != classOf(c) {
 			kinds = append(kinds, kindRun{c.ID, classOf(c)})
 		}

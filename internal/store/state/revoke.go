@@ -302,17 +302,35 @@ func (op *RecallKeys) code(c *codec) {
 	list(c, &op.Recent, codeRevocation)
 }
 
+// Forgotten returns those of a receipt's revocations that the state lacks.
+func (m *Machine) Forgotten(recent []Revocation) []Revocation {
+	return slices.DeleteFunc(slices.Clone(recent), func(r Revocation) bool { return r.Stamp <= m.membership.members[r.Name].revoked })
+}
+
+// amends heeds a receipt that this timeline's own revocations have overtaken.
+func (op *RecallKeys) amends(m *Machine) bool {
+	return m.edition >= edition4 && op.Step <= m.Keys().Step
+}
+
 func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
-	if op.Step <= m.Keys().Step {
+	before, recent := m.Keys(), op.Recent
+	if m.amended {
+		recent = m.Forgotten(recent)
+	}
+	if op.Step <= before.Step && (!m.amended || len(recent) == 0) {
 		return outdated
 	}
 	var shared []ipv4 // a revocation names only one of a machine's hosts
-	for _, r := range op.Recent {
+	for _, r := range recent {
 		if h := m.byName[r.Name]; h != nil && m.needsShared(h) && !r.Replaced && m.edition >= edition4 {
 			shared = append(shared, ipOf(h.Locator))
 		}
 	}
-	m.revoke(op.Step, op.Seed, op.Recent...)
+	if m.revoke(max(op.Step, before.Step), op.Seed, recent...); m.amended {
+		k := m.Keys()
+		k.Wanted = max(k.Wanted, before.Wanted)
+		m.setKeys(k)
+	}
 	for _, ip := range shared {
 		rejoined := func(h *Host) bool {
 			return ipOf(h.Locator) == ip && !h.Off && h.Uncounted == 0 && h.Incarnation > uint64(m.feed.BlindSpot().After)

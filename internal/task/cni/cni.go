@@ -360,11 +360,7 @@ func (c *call) del(ctx context.Context) error {
 		return err
 	}
 	ours := c.owner(c.args.ContainerID, c.args.IfName)
-	agents, err := c.machine.Agents()
-	if err == nil && len(agents) == 0 { // none has run since the boot, so its address may not be up
-		err = c.machine.Dismissals().Add(ours)
-	}
-	if err != nil {
+	if err := ownership.On(c.machine).Dismiss(ours); err != nil {
 		return err
 	}
 	return ownership.On(c.machine).ReleaseOwned(ctx, c.keys, func(o netns.Owner, _ bool) bool { return o == ours })

@@ -12,6 +12,24 @@ import (
 	"perch.example/perch/internal/task/records"
 )
 
+// maxDismissed keeps repeated DELs from piling up marks once an agent has run. Those of a reboot come first.
+const maxDismissed = 512
+
+// Dismiss leaves a container that has no record to the agents at addresses where none has run since the boot.
+func (m Tasks) Dismiss(o netns.Owner) error {
+	agents, err1 := m.Agents()
+	marks, err2 := m.Dismissals().List()
+	if err := errors.Join(err1, err2); err != nil || slices.Contains(marks, o) || len(agents) > 0 && len(marks) >= maxDismissed {
+		return err
+	}
+	for _, agent := range agents { // if it looked later, it could delete a task that a move has lost meanwhile
+		if err := m.HeededBy(agent).Add(o); err != nil {
+			return err
+		}
+	}
+	return m.Dismissals().Add(o)
+}
+
 // ReleaseDismissed deletes the tasks at an agent's address whose containers have had a DEL that could not.
 func (m Tasks) ReleaseDismissed(ctx context.Context, keys *cluster.Cluster, agent addr.Locator) error {
 	owners, err := m.unheeded(agent)

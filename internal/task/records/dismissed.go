@@ -21,9 +21,9 @@ const AnyCluster Dismissals = "/run/perch-dismissed"
 // Dismissals returns those of the machine's cluster.
 func (m *Machine) Dismissals() Dismissals { return Dismissals(m.path("dismissed")) }
 
-// HeededBy returns those that an agent has dealt with.
+// HeededBy returns those that have been dealt with at an agent's IP address.
 func (m *Machine) HeededBy(agent addr.Locator) Dismissals {
-	return Dismissals(filepath.Join(m.AgentDir(agent), "dismissed"))
+	return Dismissals(filepath.Join(m.path("heeded"), agent.AddrPort().Addr().String()))
 }
 
 func (d Dismissals) path(o netns.Owner) string {

@@ -34,6 +34,7 @@ import (
 //	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
 //	dismissed/OWNER       a mark that a container has gone, whose task is still to be looked for
+//	heeded/IP/OWNER       a mark that agents at that address need not look
 //	lock                  whose byte number ID guards that attachment
 //	agents/IP:PORT/       one agent's socket, saved state and notes
 //
