@@ -9,3 +9,5 @@
 **Fix.** Every host of such a certificate is checked for tasks, and switched off. That costs nothing.
 
 **Tests.** `TestARevocationSwitchesOffEveryHostOfACertificateThatItEnds` and `revocation-leaves-a-cut-off-host-listed-as-active`.
+
+**The fix's first version** made a mistyped name succeed, since its list of hosts was empty and not nil. `mistyped-revocation-succeeds-after-any-restore` and `TestARevokedMachineIsShutOut` caught that.

@@ -391,6 +391,7 @@ func TestARevocationSwitchesOffEveryHostOfACertificateThatItEnds(t *testing.T) {
 	w.enrol("first", locator(0), Credential{"first", 5})
 	w.enrol("second", locator(0)+1, Credential{"second", 6})
 	w.enrol("far", locator(1), Credential{"second", 6})
+	w.must(&Revoke{Name: "mistyped", Seed: 1}, Refused)
 	if w.must(&Revoke{Name: "first", Seed: 1}, Committed); !w.HostNamed("far").Off {
 		t.Error("a host that is cut off is listed as active")
 	}

@@ -169,7 +169,7 @@ func (op *Revoke) doubt(m *Machine, hosts []*Host) (refusal Outcome, doubted boo
 
 func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	name, hosts := op.machine(m)
-	if _, joined := m.membership.members[name]; !joined && hosts == nil {
+	if _, joined := m.membership.members[name]; !joined && len(hosts) == 0 {
 		o := noHost(op.Name)
 		if m.branched() && m.edition >= edition4 {
 			o.Detail += "; if a restore has forgotten that it joined, make the name known with `perch host token`, and revoke it again"
