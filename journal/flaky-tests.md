@@ -118,3 +118,15 @@ Both failed in one run of CI, on a machine that eight others were loading.
 `TestALargeStateArrivesWholeWhateverBecomesOfItsConnection` had a move abort because its target did not answer for 500 ms. Even load did not repeat that: 182 runs passed, 16 of them eight at a time on two cores.
 With a busy loop at nice -20 on one of its two cores, one run of four failed in the same way. The source is right to give up then, and the test is unchanged. The benchmarks' tests no longer run beside the race detector.
 Kubernetes's agents still do, at that priority, but they are seldom busy.
+
+**A bench without cores.** `TestRealSocketsAreCarried` failed once in CI, on a crowded machine, with stalls of 4 s. The day's changes to sockets were suspected, so it ran side by side with aa3f1ed0 on four cores.
+
+| Beside | Failures with those changes | At aa3f1ed0 |
+|---|---|---|
+| CI, builds and other tests, itself started at nice 19 | 3 of 20 | 1 of 20 |
+| The simulation's tests | 0 of 5 | 0 of 5 |
+| 24 busy loops | 0 of 3 | 0 of 3 |
+| 120 busy loops | 2 of 3 | 2 of 3 |
+
+The first row's failures all fell within about 90 s, in which both builds' runs were slow. Busy loops alone give CI's picture, with the same 3.1 s of the hosts' CPU. Sampled threads were waiting for a core, and seldom for a lock or a disk.
+So the changes show no part in it. It is the open bug `overload-feeds-itself`, and the test is unchanged.
