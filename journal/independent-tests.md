@@ -14,13 +14,22 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 | The fixes to a process's state | ae8e8f1d | 10, of which 8 are regressions | 112 moves of busy shells, Node, a JVM, Go and Python |
 | The fixes to sockets and names | ae8e8f1d | 4, of which 3 are regressions | Only five cases were run |
 | The fixes to runtimes | 6c97b2f1 | 10, of which 3 are regressions and 1 loses data | About 140 cold moves, with cancels and killed agents |
+| A record of requests through an upgrade, and keys | aa3f1ed0 to a0dbc403 | 11, of which 1 is a regression | 54,000 requests and 4,400 moves under 339 faults; redis, SQLite, Podman, containerd and Kubernetes through the upgrade |
+| Programs and files, under full disks and power cuts | aa3f1ed0 to a0dbc403 | 17, of which 6 lose data and 3 are regressions | About 100 moves with random faults corrupted no file |
+| Kubernetes, gateways and IPv4 | aa3f1ed0 | 15, of which 2 lose data and 1 is a regression | Shared ports through moves; UDP of 440 sizes |
+| The second fixes to the store and keys | 7bd5083b | 11, of which 4 are regressions | Stores and backups of 0.5 and aa3f1ed0 open whole; 92 rounds of full, paused and rebooted replicas |
+| Live moves of SQLite, and the second fixes to a process's state | 0abbb913 | 9, of which 1 loses data and 3 are regressions | About 250 moves under JDBC, Perl, PHP, Python, Go and Node lost no row |
+| The second fixes to streams and sockets | 8fec192a | 8, of which 7 are regressions | Paused streams through 412 committed and 115 aborted moves |
+| The second fixes to files and room | 8fec192a | 10, of which 5 are regressions | Ten power cuts; three JVMs on one host |
+| The second fixes to runtimes, and moves between releases | 8fec192a | 9, of which 7 are regressions | |
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
-**Not yet tested independently:** the mends of those regressions; a killed dump; full disks, power cuts and racing claims under the new receiver; UDP to Services; floods, fragments and shifted ports.
-The record has not been checked against the promises of upgrades, monitoring, security, runtimes, Kubernetes or IPv4.
+**Not yet tested independently:** the mends of the second fixes; a killed dump; custom movers; going back after an upgrade's finish.
+The record has not been checked against most promises of monitoring, the command line, runtimes and Kubernetes, nor through an upgrade from 0.4.
 
-**Changed tests.** The testers read each test that the first fixes had changed. Three are weaker, since they no longer move an open SQLite database; [that bug](bugs/sqlite-does-not-know-its-copy.md) is listed, with tests of its own.
+**Changed tests.** The testers read each test that the first fixes had changed. Three were weaker while they could not move [an open SQLite database](bugs/sqlite-does-not-know-its-copy.md), and now do so again.
 `TestRouteToOutsideIsAddedLateAndYieldsToAnother` has a narrower trigger, and the set-up of `preempted-twin-kills-its-pod` checks a little less. Three narrowed tests of borrowed files got their cases back.
 A second reader then checked the tests that the mends had changed. Three had lost a check, which each has again: a finished job's deletion, an unprobed twin's readiness, and neighbours with no volume.
-`killed-dump-kills-the-task` is as strict as before, but would still take a move's timeout for its kill.
+`killed-dump-kills-the-task` would have taken a move's timeout for its kill, and no longer does.
+Of the tests that the second fixes changed, the testers found four weaker: two of abusive clients, `checkpoint-delivers-a-message-again` and `dry-run-misses-deleted-files`.

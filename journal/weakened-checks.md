@@ -49,3 +49,10 @@ The scripts outside CI were played on aa3f1ed0, four at a time on cores that oth
 The record checker had not been run since 0.5. Seed 7 found that a repeated move could name another checkpoint's host, which is fixed.
 It also called a drain's plan wrong, since it did not know that [a step stays](bugs/drain-dropped-a-step-too-soon.md) while its task is on the drain's hosts.
 Planting errors is not in CI: in one of twelve records `group_overrun` went unnoticed, probably because an update replaced the planted limit before any move.
+
+With seed 8 the checker once reported live peers that were called gone. Each had been deleted, restarted under a backup from before the deletion, and then ended under a later backup that has the deletion.
+The store's answer was that of its history, so its judge of restores excuses that order of events, and no other.
+
+**Failed on crowded cores, with no cause proved.** At a load of over 200, `double-move-drops-tcp-bytes`, `excluded-racks-stall-the-store`, `full-window-cannot-be-restored`, `slow-catch-up` and `killed-dump-kills-the-task` ran out of time.
+`given-up-host-that-missed-new-keys-runs-on` and `tcp-through-moves` failed to set up. `quiet-watch-after-burst` and `slow-target-holds-up-other-moves` failed, and `mixed-kinds-stall-the-store` saw elections, as it did under 0.5.
+Each held when it was played again on freer cores. This kernel has no Multipath TCP, so one script could not be played.
