@@ -21,7 +21,7 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 | Live moves of SQLite, and the second fixes to a process's state | 0abbb913 | 9, of which 1 loses data and 3 are regressions | About 250 moves under JDBC, Perl, PHP, Python, Go and Node lost no row |
 | The second fixes to streams and sockets | 8fec192a | 8, of which 7 are regressions | Paused streams through 412 committed and 115 aborted moves |
 | The second fixes to files and room | 8fec192a | 10, of which 5 are regressions | Ten power cuts; three JVMs on one host |
-| The second fixes to runtimes, and moves between releases | 8fec192a | 9, of which 7 are regressions | |
+| The second fixes to runtimes, and moves between releases | 8fec192a | 9, of which 7 are regressions | Pods with each kind of volume; terminals; aborts with a killed agent or containerd |
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
