@@ -16,7 +16,8 @@ bugs:
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
-      If a replica's machine is reverted with its memory and its [uptime does not show that](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays), it can make a majority with one that lags, and later commits vanish. Reboot a reverted machine before it reaches the network.
+      If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays), or a lagging replica that last ran 0.5. Reboot a reverted machine before it reaches the network.
+    scripts: [reverted-replica-meets-one-that-is-being-upgraded]
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
   - name: processor-state-may-not-move
@@ -39,6 +40,17 @@ bugs:
     text: >-
       If an administrator's program that names no field manager takes an owner off a pod between two hops, the owner is put back. Others are refused that change. Make it once the move has ended.
     scripts: [owner-removed-between-hops-comes-back]
+  - name: stopped-agent-fails-a-pods-liveness-probe
+    kind: lost data
+    text: >-
+      If a node's agent is down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. Drain a node before a long stop of its agent.
+    scripts: [stopped-agent-fails-a-pods-liveness-probe]
+  - name: clone-displaces-a-paused-machine
+    kind: lost data
+    text: >-
+      If a clone of a machine first registers while the original is paused or cut off for 5 s, the original is switched off and its tasks are lost. Give a clone its own name before it starts.
+    tests:
+      - {package: internal/store/driver, name: TestACloneTakesNoTaskFromAPausedMachine}
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -54,11 +66,6 @@ bugs:
     text: >-
       A router that is cut off from the store goes on giving a deleted task's address, even after a new task has taken the name. If you remove it with `--stopped` while it runs, it gives living tasks' old names too.
     scripts: [cut-off-router-names-a-deleted-task, router-removed-as-stopped-gives-old-names]
-  - name: copy-hides-a-failed-network-probe
-    kind: wrong answer
-    text: >-
-      A pod whose TCP, HTTP or gRPC readiness probe begins to fail while it is copied stays in its Services until the move ends.
-    scripts: [copy-hides-a-failed-network-probe]
   - name: precopy-keeps-a-new-mapping-from-merging
     kind: wrong answer
     text: >-
@@ -108,16 +115,26 @@ bugs:
       After a live move, `getsockname` and `getpeername` no longer give the listener's name for a Unix connection that was accepted before it. Its data flows as before.
     tests:
       - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
-  - name: move-gives-a-port-to-a-later-ipv4-socket
-    kind: wrong answer
-    text: >-
-      After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer takes that peer's answers from an unconnected IPv6 socket with the same port. Connect that socket, or use two ports.
-    scripts: [move-gives-a-port-to-a-later-ipv4-socket]
   - name: move-to-a-host-of-0-5-drops-small-state
     kind: wrong answer
     text: >-
       In mid-upgrade, a move to a host of 0.5 still drops small state, such as a core dump filter, `chattr` flags, address labels, and what a container first writes to an empty tmpfs during its cold move. Drain to upgraded hosts.
     scripts: [move-to-a-host-of-0-5-drops-small-state]
+  - name: move-gives-a-port-to-a-first-ipv4-socket
+    kind: wrong answer
+    text: >-
+      After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
+    scripts: [move-gives-a-port-to-a-first-ipv4-socket]
+  - name: program-of-0-5-loses-its-lock-after-the-finish
+    kind: wrong answer
+    text: >-
+      The first move of a program that 0.5 started drops its fcntl locks on mapped files, even after the upgrade. Start such a program again before it moves.
+    scripts: [program-of-0-5-loses-its-lock-after-the-finish]
+  - name: exec-under-a-hidden-root-has-another-clock
+    kind: wrong answer
+    text: >-
+      Where `runc` is a script that adds `--root` to runc 1.1, an exec in a moved container has the machine's monotonic clocks. Have the runtime pass `--root`, or use runc 1.4.
+    scripts: [exec-under-a-hidden-root-has-another-clock]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -142,17 +159,15 @@ bugs:
   - name: restore-admits-a-revoked-machine-until-a-receipt
     kind: hole
     text: >-
-      A store that is restored from before a revocation admits that machine until a node with the new key calls it, and for good if another machine is revoked before then. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
+      A store that is restored from before a revocation admits that machine until a node with the new key calls it. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
     tests:
       - {package: internal/store/state, name: TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt}
-      - {package: internal/store/state, name: TestARevocationBeforeAnyReceiptHidesNoEarlierOne}
   - name: revocation-misses-a-certificate-from-before-the-finish
     kind: hole
     text: >-
-      If a running host's machine took a token with another name before `perch upgrade finish`, revoking the host leaves that certificate working. Revoke both names. If only one of a machine's two cluster directories changed over by then, change the other over before you revoke any machine, or its host is cut off.
-    scripts: [revocation-misses-a-certificate-from-before-the-finish]
+      The store may learn of a certificate that a running host took under 0.5 only 30 s after `perch upgrade finish`, or later if that host is cut off. Revoking the host before then leaves a certificate with another name working. Revoke both names.
     tests:
-      - {package: internal/store/state, name: TestAChangeOverBeforeTheFinishCutsNoSecondDirectoryOff}
+      - {package: internal/store/state, name: TestARevocationNeedsNoWordOfACertificateFromBeforeTheFinish}
   - name: stale-host-revives-an-ended-peering
     kind: hole
     text: >-
@@ -162,7 +177,7 @@ bugs:
   - name: stopped-agent-keeps-the-shared-certificate
     kind: hole
     text: >-
-      If a machine with two hosts changes over after a revocation while one agent is stopped, the shared `host.pem` works at its address until the next revocation. Change over while both run.
+      If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
   - name: podman-move-leaves-a-log-with-its-own-path
@@ -170,11 +185,6 @@ bugs:
     text: >-
       A Podman container's log in journald or at a `--log-opt path` stays on the source, so `podman logs` is empty after a move. Use `k8s-file` at its usual path.
     scripts: [podman-move-leaves-a-log-with-its-own-path]
-  - name: going-back-orphans-a-moved-program
-    kind: other promise
-    text: >-
-      Before `upgrade finish`, a program moves between upgraded hosts, which then go back to 0.4. It can no longer move, and it runs on after its task is deleted.
-    scripts: [going-back-orphans-a-moved-program]
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
     text: >-
@@ -188,8 +198,8 @@ bugs:
   - name: addrconfig-client-picks-unreachable-ipv4
     kind: other promise
     text: >-
-      Behind gateways that pass only IPv6, a name from `/etc/hosts` or an outside resolver has its IPv4 address listed first, even with `AI_ADDRCONFIG`, and a client that tries no other fails. Ask for IPv6, or use tasks' own resolver.
-    scripts: [addrconfig-client-picks-unreachable-ipv4]
+      Behind gateways that pass only IPv6, a lookup lists an outside name's IPv4 address first, even with `AI_ADDRCONFIG`, and a client that tries no other fails. Ask for IPv6.
+    scripts: [addrconfig-client-picks-unreachable-ipv4, lookup-puts-unreachable-ipv4-first]
   - name: jvm-cannot-move-where-tmp-is-shared
     kind: other promise
     text: >-
@@ -201,11 +211,6 @@ bugs:
       Under cgroup v2, seven threads of Perch's count against a moved Podman container's `--pids-limit`. Raise the limit by that many.
     tests:
       - {package: internal/task/wrapper, name: TestAStandInStaysOutOfTheLimitOnProcesses}
-  - name: tenants-pod-with-a-liveness-probe-never-moves
-    kind: other promise
-    text: >-
-      A pod with a TCP, HTTP or gRPC startup or liveness probe is refused its move, if its tenant is no peer of `default`. Use exec probes, or `perch tenant peer TENANT default`.
-    scripts: [tenants-pod-with-a-liveness-probe-never-moves]
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-
@@ -246,33 +251,15 @@ bugs:
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
-      If the replicas restart during a drain, at most 30 s of their time down come off its deadline, so it is late. Set the deadline again.
+      If the replicas' machines reboot during a drain, at most 30 s of their time down come off its deadline, so it is late. Set the deadline again.
     tests:
       - {package: internal/store/driver, name: TestADeadlineCountsAllOfALongOutage}
-  - name: reachable-host-is-called-unreachable
-    kind: other promise
-    text: >-
-      A host that no replica or router reaches, but a few other hosts do, is called unreachable for a while, and `perch host off --if-silent` then loses its tasks. Make sure that its machine is off first.
-    tests:
-      - {package: internal/store/driver, name: TestNoHostIsCalledUnreachableWhileAnotherMayReachIt}
   - name: given-up-host-is-never-fenced
     kind: other promise
     text: >-
-      A host that was wrongly stated off runs its old copies on if it has missed over 16 datagram keys, or knows no live node and is not among the last 4,096 to lose tasks. Reboot such a machine before it returns.
+      A host that was wrongly stated off runs its old copies on if it has missed over 16 datagram keys. Reboot such a machine before it returns.
     tests:
-      - {package: internal/store/state, name: TestEveryHostThatLostTasksIsStillFenced}
-  - name: restored-dialer-leaves-a-lost-task
-    kind: other promise
-    text: >-
-      If a Go program first dialed after the backup that the store was restored from, its crash leaves a lost task. Delete that task.
-    tests:
-      - {package: internal/store/state, name: TestADialerThatARestoreFoundIsDeletedAtItsCrash}
-  - name: unknown-tasks-checkpoint-ends-unseen
-    kind: other promise
-    text: >-
-      A watch has no event when the checkpoint dies of a task that a reopened store still has as `unknown`. Get the task again before you restart it.
-    tests:
-      - {package: internal/store/state, name: TestTheEndOfAnUnknownTasksCheckpointIsAnEvent}
+      - {package: internal/node/grant, name: TestAHostThatMissedManyKeysCanStillBeFenced}
   - name: aborted-cold-move-empties-a-tmpfs
     kind: other promise
     text: >-
@@ -318,6 +305,21 @@ bugs:
     text: >-
       What a pod owns is orphaned by its move, and so outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
     scripts: [moved-pods-secret-outlasts-it]
+  - name: checkpoint-delivers-a-message-again
+    kind: other promise
+    text: >-
+      A Go task moves with an unread message, reads it, and its host dies before the move's other host hears that it runs. `restart --from-checkpoint` then delivers that message again. Make such messages safe to repeat, or restart afresh.
+    scripts: [checkpoint-delivers-a-message-again]
+  - name: going-back-in-a-cold-abort-hides-a-containers-files
+    kind: other promise
+    text: >-
+      An agent dies while it restarts a containerd container after an aborted cold move, and goes back to 0.5. The task is lost, and the container cannot start. Its files are kept, and return when the agent is upgraded. Let cold moves end before going back.
+    scripts: [going-back-in-a-cold-abort-hides-a-containers-files]
+  - name: podman-late-dependant-keeps-the-sources-copy
+    kind: other promise
+    text: >-
+      A Podman container with a network of its own is started with `--requires` on one that is moving. The source then keeps its copy of the moved one. Remove the dependant.
+    scripts: [podman-late-dependant-keeps-the-sources-copy]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
