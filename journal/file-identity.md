@@ -31,8 +31,8 @@ Any other descriptor without one is not SQLite's, which ends the guess about emp
 | Hazard | Answer |
 |---|---|
 | A connection is half open, and has read the numbers | Its methods are set last. Until then the task is let go for a moment, and stopped again. |
-| A thread has called `stat`, and not yet compared | The same, if it is at that call's end, or is outside any call with such an answer near the top of its stack, or a signal has interrupted it so. An answer that is stale costs only another try. |
-| SQLite translated to Go keeps that answer off the stack, and a goroutine need not be on a thread | The same, while a connection has its write lock and no journal, which is when it compares. |
+| A thread has called `stat`, and not yet compared | The same, if it is at that call's end, or is outside any call with such an answer near the top of its stack, or a signal has interrupted it so. A stale answer [may count too](bugs/sqlite-stops-harmless-moves.md). |
+| SQLite translated to Go keeps that answer off the stack, and a goroutine need not be on a thread | The same, while [any goroutine is in a function that compares](bugs/move-misleads-a-goroutine-in-sqlite.md). |
 | A closed connection's descriptor is kept for reuse | The record lists it. It is found again by the numbers, so in such a process any file's answer counts. |
 | A target of an earlier release would ignore the records | They come with a stream that it has no place for, so it refuses. |
 
@@ -69,9 +69,5 @@ To show that a descriptor is not SQLite's takes all of the process's private mem
 
 ## What is not proved
 
-These were reasoned out, and none has been seen.
-
-- In SQLite translated to Go, a goroutine may be set aside just after a `stat` at two more places. As it closes a database, it would leave the log for the next connection to recover.
-  As it opens one that the process does not have open, it would take a spare descriptor of another, if that other's copy has both of the numbers that the first had on the source.
-- A version before 3.31 does not use `O_NOFOLLOW`, so its database is not searched for while it is unlocked, and empty or encrypted.
-- If a later version moves those fields, its databases are refused, but for those in that same state.
+If a later version moves those fields, its databases are refused, unless they are unlocked, and empty or encrypted.
+Two other hazards were first only listed here, and both proved real: [an old version](bugs/drain-makes-sqlcipher-lose-commits.md), and [a goroutine](bugs/move-misleads-a-goroutine-in-sqlite.md).

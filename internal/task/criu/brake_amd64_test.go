@@ -216,21 +216,21 @@ func TestASleepIsFoundThatWasJustAboutToGoOn(t *testing.T) {
 	}
 }
 
-// continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it. It sends none while CRIU has another
-// thread than the first, since part of that time is still fatal: see killed-dump-can-still-disturb-a-task.
-func continueAndKill(t *testing.T, root, n int) (killed bool) {
+// continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it. inSecond says whether it sends that only while
+// CRIU has the second thread, or only at other times.
+func continueAndKill(t *testing.T, root, n int, inSecond bool) (killed, continued bool) {
 	tree, b := Tree{Root: root}, new(brake)
 	must(0, errors.Join(b.apply(&tree), tree.settleDescriptors(), b.noteDescriptors(tree), b.noteSockets(tree)))
 	must(b.seized(tree))
 	killed = dumpUntil(t, root, n, func() {
-		if !slices.ContainsFunc(must(threadsOf(root)), func(tid int) bool {
+		if continued = inSecond == slices.ContainsFunc(must(threadsOf(root)), func(tid int) bool {
 			return tid != root && strings.Contains(string(must(readProc(procPath(tid, "status")))), "SigBlk:\tffff")
-		}) {
+		}); continued {
 			must(0, unix.Kill(-root, unix.SIGCONT))
 		}
 	})
 	letGo(t, b, root)
-	return killed
+	return killed, continued
 }
 
 func TestATreeOutlivesASIGCONTAndAKilledCRIU(t *testing.T) {
@@ -240,11 +240,30 @@ func TestATreeOutlivesASIGCONTAndAKilledCRIU(t *testing.T) {
 		if n == 0 {
 			cacheKernel(t)
 		}
-		killed = continueAndKill(t, root, n)
+		killed, _ = continueAndKill(t, root, n, false)
 		if now := stateOf(root); strings.HasPrefix(now, notAsleep) {
 			t.Fatalf("after a kill at call %d %s", n, now)
 		}
 	}
+}
+
+func TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread(t *testing.T) {
+	t.Parallel()
+	root, _ := sleepers(t, "-DHARDY")
+	cacheKernel(t)
+	var symptom error
+	for range 5 { // since dumps differ a little in their calls
+		for n, killed, continued := 0, true, false; killed && symptom == nil; n++ {
+			if killed, continued = continueAndKill(t, root, n, true); strings.HasPrefix(stateOf(root), notAsleep) {
+				if symptom = fmt.Errorf("the process died after a kill at call %d", n); !continued {
+					t.Fatal(symptom, "alone")
+				}
+			} else if !continued {
+				n += 4 // CRIU has the thread for longer than that
+			}
+		}
+	}
+	known.Fails(t, "killed-dump-can-still-disturb-a-task", symptom)
 }
 
 func TestASIGCONTAndAKilledCRIUEndNoSleep(t *testing.T) {
@@ -253,7 +272,7 @@ func TestASIGCONTAndAKilledCRIUEndNoSleep(t *testing.T) {
 	cacheKernel(t)
 	var symptom error
 	for n, killed := 0, true; killed && symptom == nil; n += *killStride {
-		if killed = continueAndKill(t, root, n); strings.HasPrefix(stateOf(root), notAsleep) {
+		if killed, _ = continueAndKill(t, root, n, false); strings.HasPrefix(stateOf(root), notAsleep) {
 			symptom = fmt.Errorf("a thread woke after a kill at call %d", n)
 		}
 	}

@@ -115,9 +115,9 @@ func stoppedThreads(pid int) ([]sqlite.Thread, error) {
 			var t sqlite.Thread
 			number, rest, _ := strings.Cut(call, " ")
 			if t.Call, err = strconv.ParseInt(number, 10, 64); err == nil && t.Call < 0 {
-				_, err = fmt.Sscan(rest, &t.Stack)
+				_, err = fmt.Sscan(rest, &t.Stack, &t.PC)
 			} else if err == nil {
-				_, err = fmt.Sscan(rest, &t.Args[0], &t.Args[1], &t.Args[2], &t.Args[3], &t.Args[4], &t.Args[5], &t.Stack)
+				_, err = fmt.Sscan(rest, &t.Args[0], &t.Args[1], &t.Args[2], &t.Args[3], &t.Args[4], &t.Args[5], &t.Stack, &t.PC)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("read the call of thread %d: %w", tid, err)
@@ -132,9 +132,8 @@ func stoppedThreads(pid int) ([]sqlite.Thread, error) {
 func (t *Tree) findDatabases() {
 	var has bool
 	_ = t.eachProcess(func(pid int, _ status) error { // or readDatabases meets that failure
-		if !has {
-			has, _ = hasSQLite(pid)
-		}
+		code, _ := sqlite.FindCode(pid)
+		has = has || code.Exists()
 		return nil
 	})
 	if t.databases = nil; has {
@@ -180,8 +179,7 @@ func readDatabases(tree Tree) (databases, error) {
 // checkDatabasesKnown is for a restored tree whose source has sent no records. It fails unless they are right as they are.
 func checkDatabasesKnown(tree Tree) error { return new(databaseSurvey).update(tree, true) }
 
-// checkDatabases finds, in a running tree, a database that stays open without a connection. It leaves those that have SQLite's
-// flags to the freeze, since a search may miss connections that come and go.
+// checkDatabases finds, in a running tree, a database that stays open without a connection.
 func checkDatabases(tree Tree) error {
 	return tree.eachProcess(func(pid int, state status) error {
 		suspects, files, err := listSuspects(process{pid: pid, status: state})
@@ -189,7 +187,7 @@ func checkDatabases(tree Tree) error {
 		for _, s := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.needsConnection() }) {
 			if !trace.Supported {
 				return s.obstacle()
-			} else if err == nil && s.flags&unix.O_NOFOLLOW == 0 {
+			} else if err == nil {
 				err = s.blame(s.borrow(func(fd int) error { return s.checkConnected(fd, files, &survey) }))
 			}
 		}
@@ -199,11 +197,12 @@ func checkDatabases(tree Tree) error {
 
 // checkConnected takes a copy of the descriptor, which shows whether that has stayed open.
 func (s suspect) checkConnected(fd int, files map[int]sqlite.File, survey *sqlite.Survey) error {
-	const looks = 3
+	const looks, patience = 3, time.Second                                         // for a thread that is kept from finishing its connection
 	if is, err := s.examine(fd); !is || err != nil || s.id != files[s.number].ID { // the number is another file's by now
 		return err
 	}
-	for range looks {
+	for n, began := 0, time.Now(); n < looks || time.Since(began) < patience; n++ {
+		time.Sleep(min(time.Since(began), patience/4))
 		err := survey.Update(s.pid, files, nil)
 		if errors.Is(err, sqlite.ErrBusy) || survey.Knows(s.number) || !s.isTwin(descriptor{pid: os.Getpid(), number: fd, name: s.name}) {
 			return nil

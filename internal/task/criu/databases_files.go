@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"regexp"
@@ -20,8 +19,6 @@ const (
 	databaseHeader = "SQLite format 3\x00"
 	// asSQLite are the flags with which it opens one. A reader lacks the first, and a version before 3.31 the second.
 	asSQLite = unix.O_RDWR | unix.O_NOFOLLOW
-	// sqliteMessage is in every build.
-	sqliteMessage = "database disk image is malformed"
 )
 
 var (
@@ -36,6 +33,7 @@ type suspect struct {
 	descriptor
 	id    sqlite.ID
 	flags int
+	code  func() (sqlite.Code, error) // of its process
 	// evident says that the file is a database, by its header or a lock. A new or encrypted one may show neither.
 	evident bool
 	// changeable says that something could write to it, and open it again.
@@ -47,25 +45,27 @@ func (s suspect) needsConnection() bool { return s.evident && s.changeable }
 
 // listSuspects returns a process's, and the same as package sqlite takes them.
 func listSuspects(p process) (all []suspect, files map[int]sqlite.File, err error) {
-	var logs []string
+	code, names := sync.OnceValues(func() (sqlite.Code, error) { return sqlite.FindCode(p.pid) }), map[string]bool{}
 	err = eachDescriptor(Tree{still: []process{p}}, func(d descriptor) error {
 		if !strings.HasPrefix(d.name, "/") {
 			return nil
-		} else if database, is := strings.CutSuffix(d.name, "-wal"); is {
-			logs = append(logs, database)
 		}
 		return d.borrow(func(fd int) error {
-			s := suspect{descriptor: d}
+			s := suspect{descriptor: d, code: code}
 			is, err := s.examine(fd)
 			if is && err == nil {
-				all = append(all, s)
+				all, names[d.name] = append(all, s), true
 			}
 			return err
 		})
 	})
+	all = slices.DeleteFunc(all, func(s suspect) bool {
+		database := besideDatabase.ReplaceAllString(s.name, "")
+		return !s.evident && database != s.name && names[database]
+	})
 	files = map[int]sqlite.File{}
 	for _, s := range all {
-		files[s.number] = sqlite.File{ID: s.id, Logged: slices.Contains(logs, s.name)}
+		files[s.number] = sqlite.File{ID: s.id}
 	}
 	return all, files, err
 }
@@ -90,9 +90,12 @@ func (s *suspect) examine(fd int) (_ bool, err error) {
 	if s.evident = databaseLock.Match(info); err != nil || s.evident {
 		return true, err
 	}
-	const unit = 512 // which divides the size of every database
-	if file.Size%unit != 0 {
-		return false, nil
+	const unit, appendedMark = 512, 25 // SQLite's appendvfs puts that after the pages, and a file of one byte counts as empty
+	fits := file.Size%unit == 0 || file.Size > unit && file.Size%unit == appendedMark || file.Size == 1
+	code, err := s.code()
+	foreign := s.flags&unix.O_NOFOLLOW == 0 && !code.Old
+	if err != nil || !code.Exists() || foreign && !fits {
+		return false, err
 	}
 	header := make([]byte, len(databaseHeader))
 	if file.Size > 0 && file.Blocks > 0 { // unlike the kernel's own files, which a read may change
@@ -101,55 +104,8 @@ func (s *suspect) examine(fd int) (_ bool, err error) {
 		}
 	}
 	if string(header) == databaseHeader {
-		s.evident = s.flags&asSQLite != 0 // or it is more likely a download
-	} else if s.flags&unix.O_NOFOLLOW == 0 || file.Nlink == 0 || besideDatabase.MatchString(s.name) {
-		return false, nil
+		s.evident = fits && s.flags&asSQLite != 0 // or it is more likely a download
+		return true, nil
 	}
-	return hasSQLite(s.pid)
-}
-
-// searched says whether each file of code has SQLite, so that the freeze need not read it again.
-var searched sync.Map
-
-// hasSQLite reports whether a process's code does, which may be linked statically.
-func hasSQLite(pid int) (bool, error) {
-	maps, err := readProc(procPath(pid, "maps"))
-	for line := range strings.Lines(string(maps)) {
-		var start, end uint64
-		var access string
-		if _, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); access != "r-xp" || !strings.Contains(line, "/") {
-			continue
-		}
-		if has, err := searchCode(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end))); has || err != nil && !gone(err) {
-			return has, err
-		}
-	}
-	return false, err
-}
-
-func searchCode(path string) (bool, error) {
-	var file unix.Stat_t
-	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
-		return false, os.NewSyscallError("stat", err)
-	}
-	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
-	if has, known := searched.Load(version); known {
-		return has.(bool), nil
-	}
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false, os.NewSyscallError("open", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	const step = 1 << 20
-	has, piece := false, make([]byte, step+len(sqliteMessage))
-	for at := int64(0); at < file.Size && !has; at += step {
-		n, err := unix.Pread(fd, piece, at)
-		if err != nil {
-			return false, os.NewSyscallError("pread", err)
-		}
-		has = bytes.Contains(piece[:n], []byte(sqliteMessage))
-	}
-	searched.Store(version, has)
-	return has, nil
+	return fits && !foreign && file.Nlink > 0, nil
 }

@@ -36,6 +36,9 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 		"import sqlite3; db = sqlite3.connect('db')":                                                                 1,
 		withLog + "os.system('yes | head -c 512 1<>db')":                                                             1, // as if it were encrypted
 		withDatabase + "os.system('yes | head -c 512 1<>db')":                                                        1,
+		withDatabase + "os.system('echo >>db')":                                                                      1,
+		"import sqlite3; os.system('echo >db'); db = sqlite3.connect('db')":                                          1,
+		"import sqlite3; db = sqlite3.connect('event-journal')":                                                      1,
 		withDatabase + "more = [sqlite3.connect('db') for _ in range(50)]":                                           1,
 		withDatabase + "db.execute(\"attach 'other' as other\")":                                                     2,
 		withDatabase + "os.unlink('db')":                                                                             1,
@@ -51,8 +54,9 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 		"import sqlite3; f = os.open('lock', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW); fcntl.flock(f, fcntl.LOCK_EX)": 0,
 		"import sqlite3; f = os.open('pages', os.O_RDWR | os.O_CREAT); os.write(f, b'x' * 4096); fcntl.lockf(f, 2)":  0,
 
-		withDatabase + "db.close(); plain = open('db', 'r+b')":                   refused,
-		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)": refused,
+		withDatabase + "db.close(); f = os.open('db', os.O_RDWR | os.O_NOFOLLOW)": refused,
+		withDatabase + "db.close(); plain = open('db', 'r+b')":                    refused,
+		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)":  refused,
 	} {
 		tree := stoppedPython(t, code)
 		found, err := readDatabases(tree)
@@ -63,6 +67,16 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 		}
 		if got := found.Records[tree.Root]; len(got) != max(want, 0) {
 			t.Errorf("after %s, the records are %v", code, got)
+		}
+	}
+}
+
+func TestAnOldSQLitesEmptyOrEncryptedDatabaseIsSearchedFor(t *testing.T) {
+	const files = "os.system('yes | head -c 512 >encrypted'); all = open('empty', 'w+'), open('encrypted', 'r+'); "
+	const old = "os.system('echo database disk image is malformed >lib'); m = mmap.mmap(os.open('lib', 0), 0, mmap.MAP_PRIVATE, 5)"
+	for code, want := range map[string]int{files + "import sqlite3": 0, files + "import sqlite3; " + old: 2} {
+		if got, _, err := listSuspects(process{pid: python(t, code).Root}); err != nil || len(got) != want {
+			t.Errorf("after %s, there are %d suspects: %v", code, len(got), err)
 		}
 	}
 }

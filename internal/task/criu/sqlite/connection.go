@@ -1,18 +1,14 @@
 package sqlite
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 // These are the beginnings of SQLite's structures of the same names.
 type (
 	unixFile struct {
 		Methods, VFS, Inode uint64
 		FD                  int32
-		Lock                uint8
-		_                   [19]byte
-		Unused, Path        uint64
+		_                   [20]byte
+		Unused              uint64
 	}
 	unixUnusedFd struct {
 		FD   int32
@@ -22,8 +18,8 @@ type (
 	unixInodeInfo struct {
 		ID ID
 		_  [24]byte
-		// Unused is elsewhere in old versions, whose spare descriptors only make the search longer.
-		Unused uint64
+		// Unused is the first of these, and in old versions the second.
+		Unused [2]uint64
 	}
 	ioMethods struct {
 		Version int32
@@ -37,8 +33,6 @@ type (
 	}
 )
 
-const reservedLock = 2
-
 // A connection is the unixFile of a database.
 type connection struct {
 	at uint64
@@ -49,9 +43,9 @@ type connection struct {
 	wrong bool
 	// spares are closed connections' descriptors, which stay open while the process has a lock.
 	spares []int
-	// inGo says that this SQLite has been translated to Go.
-	inGo bool
-	busy bool
+	// goCloser is the address of unixClose, if this SQLite has been translated to Go.
+	goCloser uint64
+	busy     bool
 }
 
 // connection reports whether there is one at an address. SQLite clears each as it closes it, so none is left in free memory.
@@ -69,16 +63,19 @@ func (m *memory) connection(at uint64, files map[int]File) (connection, bool) {
 	if c.wrong = inode.ID != file.ID; c.wrong {
 		return c, true
 	}
-	for next := inode.Unused; isPointer(next); {
-		spare := load[unixUnusedFd](m, next)
-		if files[int(spare.FD)].ID != file.ID || slices.Contains(c.spares, int(spare.FD)) {
-			break
+	for _, next := range inode.Unused {
+		for isPointer(next) {
+			spare := load[unixUnusedFd](m, next)
+			if files[int(spare.FD)].ID != file.ID || slices.Contains(c.spares, int(spare.FD)) {
+				break
+			}
+			c.spares, next = append(c.spares, int(spare.FD)), spare.Next
 		}
-		c.spares, next = append(c.spares, int(spare.FD)), spare.Next
 	}
-	// A function of Go's points to the address of its code.
-	c.record, c.inGo = f.Inode, m.isCode(load[uint64](m, load[ioMethods](m, f.Methods).Close))
-	c.busy = c.inGo && !file.Logged && m.awaitsJournal(at, f)
+	c.record = f.Inode
+	if code := load[uint64](m, load[ioMethods](m, f.Methods).Close); m.isCode(code) { // a function of Go's points to its code's address
+		c.goCloser = code
+	}
 	return c, true
 }
 
@@ -95,16 +92,4 @@ func (m *memory) isUnix(at uint64) bool {
 		at = v.Next
 	}
 	return false
-}
-
-// awaitsJournal reports whether a connection may write, and has yet to open its journal. It compares IDs just before it does.
-// A goroutine may be set aside at that point, where no thread would show it.
-func (m *memory) awaitsJournal(at uint64, f unixFile) bool {
-	const longestURI = 2 << 10 // whose parameters follow the path
-	if f.Lock < reservedLock && !bytes.Contains(m.read(f.Path, longestURI), []byte("\x00nolock\x00")) {
-		return false
-	}
-	stride := uint64(load[vfs](m, f.VFS).FileSize+word-1) &^ (word - 1)
-	journal := load[unixFile](m, at+2*stride) // a pager has its database, its subjournal and its journal in a row
-	return journal.Methods == 0 || journal.VFS != f.VFS
 }

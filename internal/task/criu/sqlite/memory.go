@@ -25,12 +25,17 @@ type memory struct {
 	err error
 }
 
-func openMemory(pid, access int) (*memory, error) {
-	m := &memory{pid: pid}
+func areasOf(pid int) ([]*procfs.ProcMap, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return nil, err
-	} else if m.areas, err = process.ProcMaps(); err != nil {
+	}
+	return process.ProcMaps()
+}
+
+func openMemory(pid, access int) (_ *memory, err error) {
+	m := &memory{pid: pid}
+	if m.areas, err = areasOf(pid); err != nil {
 		return nil, err
 	}
 	m.file, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), access, 0)
@@ -45,7 +50,7 @@ func isPointer(at uint64) bool { return at%word == 0 && isAddress(at) }
 
 func (m *memory) isCode(at uint64) bool {
 	return slices.ContainsFunc(m.areas, func(a *procfs.ProcMap) bool {
-		return a.Perms.Execute && uint64(a.StartAddr) <= at && at < uint64(a.EndAddr)
+		return a.Perms.Execute && spanOf(a).has(at)
 	})
 }
 

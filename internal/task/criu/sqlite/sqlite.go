@@ -20,11 +20,7 @@ import (
 type ID struct{ Dev, Ino uint64 }
 
 // A File is a descriptor that may be a database's.
-type File struct {
-	ID ID
-	// Logged says that the process has its write-ahead log open.
-	Logged bool
-}
+type File struct{ ID ID }
 
 // A Record is SQLite's note of a database's ID.
 type Record struct {
@@ -32,8 +28,6 @@ type Record struct {
 	ID ID
 	// FD is one of the database's descriptors.
 	FD int
-	// Sought says that a goroutine may be about to look for a spare descriptor by an ID that it has read already.
-	Sought bool `json:",omitempty"`
 }
 
 // ErrBusy says that SQLite has asked for a file's ID, and may not have used the answer yet. That passes in microseconds.
@@ -45,6 +39,8 @@ type Survey struct {
 	connections []connection
 	// places are those of the last connections that were found.
 	places []uint64
+	// programs are by their closers.
+	programs map[uint64]*goProgram
 }
 
 // Update finds the connections of some descriptors. It searches all of the process's memory only if one has none, and begins
@@ -59,9 +55,14 @@ func (s *Survey) Update(pid int, files map[int]File, threads []Thread) error {
 		return err
 	}
 	defer m.close()
+	code, err := codeAmong(pid, m.areas)
+	if err != nil {
+		return err
+	}
+	threads = m.withInterrupted(threads)
 	var answers []ID
 	for _, t := range threads {
-		answers = append(answers, m.answers(t)...)
+		answers = append(answers, m.answers(t, code)...)
 	}
 	consider := func(places []uint64) (enough bool) {
 		for _, at := range places {
@@ -86,7 +87,36 @@ func (s *Survey) Update(pid int, files map[int]File, threads []Thread) error {
 	} else if places != nil {
 		s.places = places
 	}
-	return cmp.Or(err, m.err)
+	return cmp.Or(err, s.checkGoroutines(m, threads))
+}
+
+func (s *Survey) checkGoroutines(m *memory, threads []Thread) (err error) {
+	hasSpares := map[uint64]bool{}
+	for _, c := range s.connections {
+		if c.goCloser != 0 {
+			hasSpares[c.goCloser] = hasSpares[c.goCloser] || c.spares != nil
+		}
+	}
+	if s.programs == nil {
+		s.programs = map[uint64]*goProgram{}
+	}
+	for closer, seeks := range hasSpares {
+		p := s.programs[closer]
+		if p == nil {
+			if p, err = m.readGoProgram(closer); err != nil {
+				return err
+			}
+			s.programs[closer] = p
+		}
+		functions := p.comparing
+		if seeks {
+			functions = slices.Concat(functions, p.seeking)
+		}
+		if threads != nil && p.isInside(m, functions, threads) {
+			return ErrBusy
+		}
+	}
+	return m.err
 }
 
 // busy takes the IDs that threads may have just read. Any of them could, on the target, be that of a database with a spare
@@ -128,7 +158,7 @@ func (s *Survey) Mistakes(fd int) bool {
 func (s *Survey) Records() (all []Record) {
 	for _, c := range s.connections {
 		if c.record != 0 && !slices.ContainsFunc(all, func(r Record) bool { return r.At == c.record }) {
-			all = append(all, Record{c.record, s.files[c.fd].ID, c.fd, c.inGo && c.spares != nil})
+			all = append(all, Record{c.record, s.files[c.fd].ID, c.fd})
 		}
 	}
 	return all
@@ -151,8 +181,6 @@ func Translate(pid int, records []Record, idOf func(fd int) (ID, error)) error {
 			continue
 		case has != r.ID:
 			return fmt.Errorf("the record of descriptor %d is not as the source had it", r.FD)
-		case r.Sought && slices.ContainsFunc(records, func(other Record) bool { return other.ID == now }):
-			return fmt.Errorf("the file of descriptor %d has the numbers that another database had on the source", r.FD)
 		}
 		encoded, _ := binary.Append(nil, binary.NativeEndian, now) // whose size is fixed
 		if _, err := m.file.WriteAt(encoded, int64(r.At)); err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,38 +59,72 @@ func (h *heap) answer(id ID) uint64 {
 
 func (h *heap) addSpare() {
 	h.files[spareFD] = File{ID: ourID}
-	h.file.Inode = h.put(unixInodeInfo{ID: ourID, Unused: h.put(unixUnusedFd{FD: spareFD})})
+	h.file.Inode = h.put(unixInodeInfo{ID: ourID, Unused: [2]uint64{h.put(unixUnusedFd{FD: spareFD})}})
 }
 
-func (h *heap) writeInGo() {
-	h.file.Methods = h.put(ioMethods{Version: 3, Close: h.put(uint64(reflect.ValueOf(os.Getpid).Pointer()))})
-	h.file.Lock = reservedLock
+// These three stand for SQLite's in Go.
+
+func unixClose() {}
+
+//go:noinline
+func fileHasMoved(stat func()) { stat() }
+
+//go:noinline
+func findReusableFd(stat func()) { stat() }
+
+// ourCode counts as SQLite's, since this program has its messages.
+var ourCode = uint64(reflect.ValueOf(unixClose).Pointer())
+
+func TestAProcessIsBusyWhileAGoroutineIsSetAsideWithAnID(t *testing.T) {
+	for name, c := range map[string]struct {
+		in          func(func())
+		spare, busy bool
+	}{
+		"comparing":             {fileHasMoved, false, true},
+		"seeking a spare":       {findReusableFd, true, true},
+		"with no spare to find": {findReusableFd, false, false},
+		"after the comparison":  {func(wait func()) { fileHasMoved(func() {}); wait() }, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // which would move stacks, as none does in a stopped process
+			synctest.Test(t, func(t *testing.T) {
+				h, done := newHeap(t, page), make(chan struct{})
+				defer close(done)
+				if h.file.Methods = h.put(ioMethods{Version: 3, Close: h.put(ourCode)}); c.spare {
+					h.addSpare()
+				}
+				go c.in(func() { <-done })
+				synctest.Wait()
+				s := Survey{places: []uint64{h.put(h.file)}}
+				if err := s.Update(os.Getpid(), h.files, []Thread{{}}); c.busy != errors.Is(err, ErrBusy) || !c.busy && err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }
 
 func TestAProcessIsBusyWhileItMayHaveAnIDInHand(t *testing.T) {
 	const read, fstat = 0, 5
-	running := func(stack uint64) Thread { return Thread{Call: -1, Stack: stack} }
+	running := func(stack uint64) Thread { return Thread{Call: -1, Stack: stack, PC: ourCode} }
 	for name, c := range map[string]struct {
 		busy    bool
 		arrange func(*heap, *Thread)
 	}{
-		"idle":                {false, func(*heap, *Thread) {}},
-		"opening":             {true, func(h *heap, _ *Thread) { h.file.Methods, h.file.Inode = 0, 0 }},
-		"at the call's end":   {true, func(h *heap, t *Thread) { t.Call, t.Args[1] = fstat, h.answer(ourID) }},
-		"just after it":       {true, func(h *heap, t *Thread) { *t = running(h.answer(ourID) - 64) }},
-		"in the next call":    {false, func(h *heap, t *Thread) { t.Call, t.Stack = read, h.answer(ourID)-64 }},
-		"long returned":       {false, func(h *heap, t *Thread) { *t = running(h.answer(ourID) + page) }},
-		"another file's":      {false, func(h *heap, t *Thread) { *t = running(h.answer(ID{1, 2})) }},
-		"that, with a spare":  {true, func(h *heap, t *Thread) { h.addSpare(); *t = running(h.answer(ID{1, 2})) }},
-		"Go, without journal": {true, func(h *heap, _ *Thread) { h.writeInGo() }},
-		"Go, with a log":      {false, func(h *heap, _ *Thread) { h.writeInGo(); h.files[ourFD] = File{ourID, true} }},
-		"Go, reading":         {false, func(h *heap, _ *Thread) { h.writeInGo(); h.file.Lock-- }},
-		"Go, without locks": {true, func(h *heap, _ *Thread) {
-			h.writeInGo()
-			h.file.Lock, h.file.Path = 0, h.put([]byte("/db\x00nolock\x001\x00"))
+		"idle":               {false, func(*heap, *Thread) {}},
+		"opening":            {true, func(h *heap, _ *Thread) { h.file.Methods, h.file.Inode = 0, 0 }},
+		"at the call's end":  {true, func(h *heap, t *Thread) { t.Call, t.Args[1] = fstat, h.answer(ourID) }},
+		"just after it":      {true, func(h *heap, t *Thread) { *t = running(h.answer(ourID) - 64) }},
+		"in the next call":   {false, func(h *heap, t *Thread) { t.Call, t.Stack = read, h.answer(ourID)-64 }},
+		"long returned":      {false, func(h *heap, t *Thread) { *t = running(h.answer(ourID) + page) }},
+		"another file's":     {false, func(h *heap, t *Thread) { *t = running(h.answer(ID{1, 2})) }},
+		"that, with a spare": {true, func(h *heap, t *Thread) { h.addSpare(); *t = running(h.answer(ID{1, 2})) }},
+		"the program's own":  {false, func(h *heap, t *Thread) { t.Call, t.Stack = -1, h.answer(ourID)-64 }},
+		"in the C library": {true, func(h *heap, t *Thread) {
+			t.Call, t.Stack = -1, h.put([]uint64{32: ourCode, ourID.Dev, ourID.Ino, 1, unix.S_IFREG, 40: page})+frameBelow
 		}},
 		"in a signal's handler": {true, func(h *heap, t *Thread) {
-			t.Call, t.Stack = read, h.put([]uint64{0: 7, 20: h.answer(ourID) - 64, 23: 0x2b<<48 | 0x33})
+			t.Call, t.Stack = read, h.put([]uint64{0: 7, 20: h.answer(ourID) - 64, 21: ourCode, 23: 0x2b<<48 | 0x33})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -128,9 +164,8 @@ func TestTranslateChangesOnlyWhatTheSourceSaw(t *testing.T) {
 		record Record
 		want   ID
 	}{
-		"plain":                         {Record{ID: ourID}, now},
-		"changed":                       {Record{ID: ID{1, 2}}, ourID},
-		"sought by another's old value": {Record{ID: ourID, Sought: true}, ourID},
+		"plain":   {Record{ID: ourID}, now},
+		"changed": {Record{ID: ID{1, 2}}, ourID},
 	} {
 		h := newHeap(t, page)
 		got := (*ID)(unsafe.Pointer(&h.bytes[h.used]))

@@ -1,0 +1,104 @@
+package sqlite
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// anyMessage is in every build.
+	anyMessage = "database disk image is malformed"
+	// recentMessage came in 3.31, as O_NOFOLLOW did. A build that omits it is only searched more often.
+	recentMessage = "unsafe use of virtual table"
+)
+
+// Code is where a process has SQLite's. If that is linked statically, it is all of the program's.
+type Code struct {
+	// Old says that some of it may open a database without O_NOFOLLOW.
+	Old   bool
+	spans spans
+}
+
+type (
+	span  struct{ start, end uint64 }
+	spans []span
+)
+
+func (s span) has(at uint64) bool { return s.start <= at && at < s.end }
+
+func (s spans) has(at uint64) bool {
+	return slices.ContainsFunc(s, func(s span) bool { return s.has(at) })
+}
+
+func spanOf(a *procfs.ProcMap) span { return span{uint64(a.StartAddr), uint64(a.EndAddr)} }
+
+func pathOf(pid int, a *procfs.ProcMap) string {
+	return fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, a.StartAddr, a.EndAddr)
+}
+
+// Exists reports whether there is any.
+func (c Code) Exists() bool { return c.spans != nil }
+
+// FindCode reads each file that a process runs, unless it has done so before.
+func FindCode(pid int) (Code, error) {
+	areas, err := areasOf(pid)
+	if err != nil {
+		return Code{}, err
+	}
+	return codeAmong(pid, areas)
+}
+
+func codeAmong(pid int, areas []*procfs.ProcMap) (c Code, _ error) {
+	for _, a := range areas {
+		if !a.Perms.Execute || !a.Perms.Private || a.Inode == 0 {
+			continue
+		}
+		if b, err := readBuild(pathOf(pid, a)); b.exists {
+			c.Old, c.spans = c.Old || !b.recent, append(c.spans, spanOf(a))
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) { // or it has been unmapped
+			return Code{}, err
+		}
+	}
+	return c, nil
+}
+
+type build struct{ exists, recent bool }
+
+// builds has that of each file, so that the freeze need not read it again.
+var builds sync.Map
+
+func readBuild(path string) (b build, _ error) {
+	var file unix.Stat_t
+	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
+		return b, os.NewSyscallError("stat", err)
+	}
+	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
+	if b, known := builds.Load(version); known {
+		return b.(build), nil
+	}
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return b, os.NewSyscallError("open", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	const step = 1 << 20
+	piece := make([]byte, step+max(len(anyMessage), len(recentMessage)))
+	for at := int64(0); at < file.Size && b != (build{true, true}); at += step {
+		n, err := unix.Pread(fd, piece, at)
+		if err != nil {
+			return build{}, os.NewSyscallError("pread", err)
+		}
+		b.exists = b.exists || bytes.Contains(piece[:n], []byte(anyMessage))
+		b.recent = b.recent || bytes.Contains(piece[:n], []byte(recentMessage))
+	}
+	builds.Store(version, b)
+	return b, nil
+}

@@ -1,0 +1,17 @@
+# The care for SQLite stopped harmless moves
+
+**Found by** an independent test of [the carrying of databases](../file-identity.md), before any release.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `computing-program-with-a-database-never-moves` | A program that had once called `stat` on its database, and then computed, was always refused. | The old answer was near the top of its stack. | An answer counts only if the thread is in SQLite's code, or the frame could be SQLite's by the return addresses below it. |
+| `temporary-copy-of-a-database-stalls-each-move` | A backup in a `NamedTemporaryFile` passed a dry run. The move then stopped a task of 1 GiB for 5.2 s, and aborted. | Descriptors with `O_NOFOLLOW` were left to the freeze, which searched again and again. | One that stays open for a second without a connection is refused before the freeze. |
+
+The second is still refused, since it looks just like a connection of a version whose layout is unknown.
+
+**Still open:** `computing-program-with-static-sqlite-never-moves`. There all of the program's code could be SQLite's.
+To trust an answer that is unchanged at the next stop would be a guess, since SQLite puts equal answers at the same address.
+
+**Tests.** `TestAProcessIsBusyWhileItMayHaveAnIDInHand`, `TestEachOpenDatabaseHasOneRecordOrIsAnObstacle` and the scripts.
+
+**Cost.** A dry run, and the start of a move, search for each database's connection.
