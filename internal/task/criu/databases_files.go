@@ -90,8 +90,7 @@ func (s *suspect) examine(fd int) (_ bool, err error) {
 	if s.evident = databaseLock.Match(info); err != nil || s.evident {
 		return true, err
 	}
-	const unit, appendedMark = 512, 25 // SQLite's appendvfs puts that after the pages, and a file of one byte counts as empty
-	fits := file.Size%unit == 0 || file.Size > unit && file.Size%unit == appendedMark || file.Size == 1
+	fits := file.Size%512 == 0 // as a database does, unless it grows in chunks
 	code, err := s.code()
 	foreign := s.flags&unix.O_NOFOLLOW == 0 && !code.Old
 	if err != nil || !code.Exists() || foreign && !fits {
@@ -107,5 +106,5 @@ func (s *suspect) examine(fd int) (_ bool, err error) {
 		s.evident = fits && s.flags&asSQLite != 0 // or it is more likely a download
 		return true, nil
 	}
-	return fits && !foreign && file.Nlink > 0, nil
+	return !foreign && file.Nlink > 0, nil
 }

@@ -39,6 +39,7 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 		withDatabase + "os.system('echo >>db')":                                                                      1,
 		"import sqlite3; os.system('echo >db'); db = sqlite3.connect('db')":                                          1,
 		"import sqlite3; db = sqlite3.connect('event-journal')":                                                      1,
+		withDatabase + "os.system('yes | head -c 9999 >db')":                                                         1,
 		withDatabase + "more = [sqlite3.connect('db') for _ in range(50)]":                                           1,
 		withDatabase + "db.execute(\"attach 'other' as other\")":                                                     2,
 		withDatabase + "os.unlink('db')":                                                                             1,

@@ -24,8 +24,8 @@ type (
 		Thread          uint64
 		Stack, PC, Self uint64 // as it was set aside, or began a system call
 		_               [2]uint64
-		// Frame is its frame pointer. The first is zero in the versions of Go that have it in the second.
-		Frame [2]uint64
+		// Frame has its frame pointer, and then its stack pointer if it is in a system call. Older versions of Go have a zero first.
+		Frame [3]uint64
 	}
 	slice struct{ At, Len, Cap uint64 }
 )
@@ -34,8 +34,8 @@ type (
 type goProgram struct {
 	// closer is the address of unixClose, from which the others are reckoned.
 	closer uint64
-	// comparing is fileHasMoved, and seeking is findReusableFd.
-	comparing, seeking spans
+	// comparing is fileHasMoved, seeking is findReusableFd, and parking is the runtime's gopark.
+	comparing, seeking, parking spans
 	// lists are the addresses of its slices of goroutines, of which the runtime's allgs is one.
 	lists []uint64
 }
@@ -94,6 +94,7 @@ func (p *goProgram) findFunctions(names *elf.Section) error {
 	}
 	for _, closer := range named("unixClose", 0) { // of which a program with two forks of the package has two
 		p.comparing = append(p.comparing, named("fileHasMoved", p.closer-closer.start)...)
+		p.parking = append(p.parking, named("gopark", p.closer-closer.start)...)
 		p.seeking = append(p.seeking, named("findReusableFd", p.closer-closer.start)...)
 	}
 	return nil
@@ -104,13 +105,13 @@ func (p *goProgram) isInside(m *memory, functions spans, threads []Thread) bool 
 	return slices.ContainsFunc(threads, func(t Thread) bool { return functions.has(t.PC) }) || slices.ContainsFunc(p.lists, func(at uint64) bool {
 		list := load[slice](m, at)
 		return !list.isSound() || slices.ContainsFunc(m.words(list.At, int(list.Len)*word), func(at uint64) bool { // or it is being grown
-			return slices.ContainsFunc(m.callers(load[goroutine](m, at), threads), functions.has)
+			return slices.ContainsFunc(p.callers(m, load[goroutine](m, at), threads), functions.has)
 		})
 	})
 }
 
 // callers returns words among which are a goroutine's innermost return addresses.
-func (m *memory) callers(g goroutine, threads []Thread) []uint64 {
+func (p *goProgram) callers(m *memory, g goroutine, threads []Thread) (all []uint64) {
 	const depth = 4 << 10 // of stat's frames, and the runtime's on top of them
 	stack := span{g.Low, g.High}
 	top := func(at uint64) []uint64 {
@@ -119,20 +120,24 @@ func (m *memory) callers(g goroutine, threads []Thread) []uint64 {
 		}
 		return m.words(at, int(min(depth, g.High-at)))
 	}
-	w := top(g.Stack)
-	if g.Thread != 0 {
-		for _, t := range threads {
-			w = append(w, top(t.Stack)...)
-		}
-		return w
-	} else if len(w) == 0 { // it has ended
-		return nil
+	for i := 0; g.Thread != 0 && i < len(threads); i++ {
+		all = append(all, top(threads[i].Stack)...)
 	}
-	// Only the frame pointers tell a sleeper's return addresses from stale ones, which would never go away. A function that has
-	// no frame just now has its own in the next word.
-	all := []uint64{g.PC, w[0]}
-	for last, i := -1, int(cmp.Or(g.Frame[:]...)-g.Stack)/word; last < i && i+2 < len(w); last, i = i, int(w[i]-g.Stack)/word {
-		all = append(all, w[i+1], w[i+2])
+	w, frame := top(g.Stack), cmp.Or(g.Frame[0], g.Frame[1])
+	if len(w) == 0 {
+		return all
+	} else if !stack.has(frame) || frame <= g.Stack {
+		return append(append(all, g.PC), w...)
+	}
+	// Only the frame pointers tell a sleeper's return addresses from stale ones, which would never go away. One that has been
+	// preempted may be in a function without a frame, whose return address is in the next word.
+	var next int
+	if g.Thread == 0 && !p.parking.has(g.PC) || g.Thread != 0 && !slices.Contains(g.Frame[:], g.Stack) {
+		next = 1
+	}
+	all = append(append(all, g.PC), w[:next]...)
+	for last, i := -1, int(frame-g.Stack)/word; last < i && i+2 < len(w); last, i = i, int(w[i]-g.Stack)/word {
+		all = append(all, w[i+1:][:1+next]...)
 	}
 	return all
 }
