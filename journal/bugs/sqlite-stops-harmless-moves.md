@@ -15,3 +15,7 @@ To trust an answer that is unchanged at the next stop would be a guess, since SQ
 **Tests.** `TestAProcessIsBusyWhileItMayHaveAnIDInHand`, `TestEachOpenDatabaseHasOneRecordOrIsAnObstacle` and the scripts.
 
 **Cost.** A dry run, and the start of a move, search for each database's connection.
+
+## A second try lost a stop signal
+
+The same test found by reading that a thread's blocked `SIGTSTP` was noted only at the last stop, after `SIGCONT` had discarded it. It is now noted before each (`TestAStopThatIsTriedAgainKeepsABlockedStopSignal`).

@@ -461,7 +461,9 @@ func (n *brakeNote) restore(root int) error {
 }
 
 // lift is release for a tree that has only been stopped, and so gets no mend.
-func (b *brake) lift(tree Tree) error { return cmp.Or(repeatEndlessWaits(tree), b.release(tree.Root)) }
+func (b *brake) lift(tree Tree) error {
+	return cmp.Or(tree.eachProcess(b.noteStops), repeatEndlessWaits(tree), b.release(tree.Root))
+}
 
 // release continues the processes that were running.
 func (b *brake) release(root int) error {

@@ -75,7 +75,7 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 func TestAnOldSQLitesEmptyOrEncryptedDatabaseIsSearchedFor(t *testing.T) {
 	const files = "os.system('yes | head -c 512 >encrypted'); all = open('empty', 'w+'), open('encrypted', 'r+'); "
 	const old = "os.system('echo database disk image is malformed >lib'); m = mmap.mmap(os.open('lib', 0), 0, mmap.MAP_PRIVATE, 5)"
-	for code, want := range map[string]int{files + "import sqlite3": 0, files + "import sqlite3; " + old: 2} {
+	for code, want := range map[string]int{files + "import sqlite3": 0, files + "import sqlite3; " + old: 4} { // with two of lib
 		if got, _, err := listSuspects(process{pid: python(t, code).Root}); err != nil || len(got) != want {
 			t.Errorf("after %s, there are %d suspects: %v", code, len(got), err)
 		}
@@ -118,5 +118,13 @@ func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 	must(b.stopOutsideSQLite(tree))
 	if found, err := readDatabases(Tree{Root: tree.Root}); err != nil || len(found.Records) != 1 {
 		t.Errorf("it found %v: %v", found, err)
+	}
+}
+
+func TestAStopThatIsTriedAgainKeepsABlockedStopSignal(t *testing.T) {
+	tree, b := python(t, "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, [s.SIGTSTP]); s.raise_signal(s.SIGTSTP)"), new(brake)
+	must(b.stop(tree.Root))
+	if must(0, b.lift(tree)); !hasSignal(must(readStatus(tree.Root)).ownPending, unix.SIGTSTP) {
+		t.Error("it is gone")
 	}
 }

@@ -21,6 +21,8 @@ import (
 type unixPeer struct {
 	Process, FD int
 	Peer        identity
+	// Named tells the end of a connection that was accepted.
+	Named bool `json:",omitempty"`
 
 	foreign bool // it was accepted from another user than its own or root
 }
@@ -73,8 +75,9 @@ func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
 			var own unix.Stat_t
 			err := unix.Fstat(fd, &own)
 			_, unconnected := unix.Getpeername(fd)
-			foreign := peer.User != 0 && peer.User != own.Uid && unconnected == nil && unixName(unix.Getsockname(fd)) != ""
-			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, foreign}), true; err != nil || own.Uid == 0 {
+			named := unixName(unix.Getsockname(fd)) != ""
+			foreign := peer.User != 0 && peer.User != own.Uid && unconnected == nil && named
+			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, named, foreign}), true; err != nil || own.Uid == 0 {
 				return os.NewSyscallError("fstat", err)
 			}
 			return checkAccepted(subject{d, view, nil}, fd)
@@ -103,6 +106,7 @@ type unixEnd struct {
 	holders holders
 	// wants is whom it named at the source.
 	has, wants identity
+	wasNamed   bool
 }
 
 func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
@@ -166,7 +170,7 @@ func findEnds(tree Tree, ids map[int]int, all []unixPeer) (map[string]*unixEnd, 
 	for _, p := range all {
 		name, unread := nameOf(descriptor{pid: ids[p.Process], number: p.FD}.link())
 		if err = cmp.Or(err, unread); found[name] != nil { // or it is a datagram socket that has lost its other end
-			told[name], found[name].wants = found[name], p.Peer
+			told[name], found[name].wants, found[name].wasNamed = found[name], p.Peer, p.Named
 		}
 	}
 	return told, err
@@ -203,6 +207,9 @@ func (p unixPair) checkReplaceable() (err error) {
 }
 
 func (p unixPair) remake(ids map[int]int) error {
+	if p[0].wasNamed { // since connect takes the first for the client's
+		slices.Reverse(p)
+	}
 	made := [2]int{-1, -1}
 	defer func() { _, _ = unix.Close(made[0]), unix.Close(made[1]) }()
 	if err := p[0].borrow(func(old int) error { return p.connect(ids, old, &made) }); err != nil {

@@ -1,6 +1,8 @@
 package criu
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +38,20 @@ func findStops(ownID int, threads []trace.Context) (all []waitingStop, set uint6
 		}
 	}
 	return all, set, nil
+}
+
+// noteStops is for a process whose threads' masks have not been read.
+func (b *brake) noteStops(pid int, s status) error {
+	tids, err := threadsOf(pid)
+	if err != nil || !b.holds(pid) {
+		return err
+	}
+	var threads []trace.Context
+	for _, tid := range tids {
+		threads = append(threads, trace.Context{Thread: tid, Mask: math.MaxUint64})
+	}
+	stops, _, err := findStops(s.ownID, threads)
+	return cmp.Or(err, b.note(brakeNote{PID: pid, Stops: stops}))
 }
 
 // repeatStops is for a tree that has just been continued.

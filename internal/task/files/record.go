@@ -435,7 +435,13 @@ func (m *watchedMount) open(key dirKey) (int, error) {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(top) }()
-	return unix.OpenByHandleAt(top, unix.NewFileHandle(key.kind, []byte(key.handle)), unix.O_PATH|unix.O_CLOEXEC)
+	// Linux also answers ENOMEM while a removed directory's number is being given to a new file.
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		fd, err := unix.OpenByHandleAt(top, unix.NewFileHandle(key.kind, []byte(key.handle)), unix.O_PATH|unix.O_CLOEXEC)
+		if !errors.Is(err, unix.ENOMEM) || time.Since(began) > 5*time.Second {
+			return fd, err
+		}
+	}
 }
 
 // pathOf returns nothing if the directory is outside the mount, hidden, or removed.

@@ -34,7 +34,7 @@ type (
 type goProgram struct {
 	// closer is the address of unixClose, from which the others are reckoned.
 	closer uint64
-	// comparing is fileHasMoved, seeking is findReusableFd, and parking is the runtime's gopark.
+	// comparing is fileHasMoved, seeking is findReusableFd, and parking has the runtime's gopark and goexit1.
 	comparing, seeking, parking spans
 	// lists are the addresses of its slices of goroutines, of which the runtime's allgs is one.
 	lists []uint64
@@ -94,7 +94,7 @@ func (p *goProgram) findFunctions(names *elf.Section) error {
 	}
 	for _, closer := range named("unixClose", 0) { // of which a program with two forks of the package has two
 		p.comparing = append(p.comparing, named("fileHasMoved", p.closer-closer.start)...)
-		p.parking = append(p.parking, named("gopark", p.closer-closer.start)...)
+		p.parking = slices.Concat(p.parking, named("gopark", p.closer-closer.start), named("goexit1", p.closer-closer.start))
 		p.seeking = append(p.seeking, named("findReusableFd", p.closer-closer.start)...)
 	}
 	return nil

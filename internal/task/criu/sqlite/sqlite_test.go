@@ -3,9 +3,10 @@ package sqlite
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"reflect"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -86,22 +87,45 @@ func TestAProcessIsBusyWhileAGoroutineIsSetAsideWithAnID(t *testing.T) {
 		"after the comparison":  {func(wait func()) { fileHasMoved(func() {}); wait() }, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // which would move stacks, as none does in a stopped process
-			synctest.Test(t, func(t *testing.T) {
-				h, done := newHeap(t, page), make(chan struct{})
-				defer close(done)
-				if h.file.Methods = h.put(ioMethods{Version: 3, Close: h.put(ourCode)}); c.spare {
-					h.addSpare()
-				}
-				go c.in(func() { <-done })
-				synctest.Wait()
-				s := Survey{places: []uint64{h.put(h.file)}}
-				if err := s.Update(os.Getpid(), h.files, []Thread{{}}); c.busy != errors.Is(err, ErrBusy) || !c.busy && err != nil {
-					t.Error(err)
-				}
-			})
+			h := newHeap(t, page)
+			if h.file.Methods = h.put(ioMethods{Version: 3, Close: h.put(ourCode)}); c.spare {
+				h.addSpare()
+			}
+			if os.Getenv(stopVariable) != "" {
+				synctest.Test(t, func(*testing.T) {
+					go c.in(func() { <-make(chan int) })
+					synctest.Wait()
+					fmt.Println(h.put(h.file))
+					for unix.Kill(os.Getpid(), unix.SIGSTOP) == nil {
+						_ = unix.Pause()
+					}
+				})
+			}
+			pid, place := stoppedCopy(t)
+			s := Survey{places: []uint64{place}}
+			if err := s.Update(pid, h.files, []Thread{{}}); c.busy != errors.Is(err, ErrBusy) || !c.busy && (err != nil || len(s.Records()) != 1) {
+				t.Errorf("it found %v: %v", s.Records(), err)
+			}
 		})
 	}
+}
+
+const stopVariable = "PERCH_TEST_STOP"
+
+// stoppedCopy runs a test again in a process that prints an address, and stops itself.
+func stoppedCopy(t *testing.T) (pid int, place uint64) {
+	child := exec.Command(os.Args[0], "-test.run", t.Name()+"$")
+	child.Env = append(os.Environ(), stopVariable+"=1")
+	out, err := child.StdoutPipe()
+	if err := errors.Join(err, child.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = child.Process.Kill(), child.Wait() })
+	_, err = fmt.Fscan(out, &place)
+	if err := errors.Join(err, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WSTOPPED, nil)); err != nil {
+		t.Fatal(err)
+	}
+	return child.Process.Pid, place
 }
 
 func TestAProcessIsBusyWhileItMayHaveAnIDInHand(t *testing.T) {
