@@ -19,3 +19,9 @@ To trust an answer that is unchanged at the next stop would be a guess, since SQ
 ## A second try lost a stop signal
 
 The same test found by reading that a thread's blocked `SIGTSTP` was noted only at the last stop, after `SIGCONT` had discarded it. It is now noted before each (`TestAStopThatIsTriedAgainKeepsABlockedStopSignal`).
+
+## Many databases lengthened the freeze
+
+With 3,000 open (`many-open-databases-lengthen-the-freeze`), a task was stopped for 2,037, 1,887 and 1,929 ms, and with as many plain files for 487.
+The process's areas were listed for each descriptor, and three lookups were quadratic. It is now stopped for 658, 701 and 736 ms, in later runs on the same shared cores.
+The first form of the check before the freeze surveyed all connections again for each descriptor, and that script's move then timed out.

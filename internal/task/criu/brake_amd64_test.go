@@ -253,7 +253,8 @@ func TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread(t *testing.T) {
 	cacheKernel(t)
 	var symptom error
 	for range 5 { // since dumps differ a little in their calls
-		for n, killed, continued := 0, true, false; killed && symptom == nil; n++ {
+		for n, killed := 0, true; killed && symptom == nil; n++ {
+			var continued bool
 			if killed, continued = continueAndKill(t, root, n, true); strings.HasPrefix(stateOf(root), notAsleep) {
 				if symptom = fmt.Errorf("the process died after a kill at call %d", n); !continued {
 					t.Fatal(symptom, "alone")

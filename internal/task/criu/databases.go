@@ -77,9 +77,10 @@ func (s *databaseSurvey) update(tree Tree, stopped bool) error {
 }
 
 func (d *databases) add(process int, suspects []suspect, survey *sqlite.Survey) error {
+	mistaken := survey.Mistaken()
 	for _, s := range suspects {
 		known := survey.Knows(s.number)
-		if s.needsConnection() && !known || s.changeable && (survey.Mistakes(s.number) || known && !trace.Supported) {
+		if s.needsConnection() && !known || s.changeable && (mistaken[s.number] || known && !trace.Supported) {
 			return s.obstacle()
 		}
 		d.changeable = d.changeable || s.changeable && known
@@ -187,7 +188,7 @@ func checkDatabases(tree Tree) error {
 		for _, s := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.needsConnection() }) {
 			if !trace.Supported {
 				return s.obstacle()
-			} else if err == nil {
+			} else if err == nil && !survey.Knows(s.number) {
 				err = s.blame(s.borrow(func(fd int) error { return s.checkConnected(fd, files, &survey) }))
 			}
 		}

@@ -37,6 +37,7 @@ var ErrBusy = errors.New("SQLite was opening a database or a journal")
 type Survey struct {
 	files       map[int]File
 	connections []connection
+	known       map[ID]bool // of those that are sound
 	// places are those of the last connections that were found.
 	places []uint64
 	// programs are by their closers.
@@ -47,7 +48,7 @@ type Survey struct {
 // where they were last time. The result is exact if the process is stopped. Then threads must be all of its own, and
 // ErrBusy says that it must run on before its records can be changed.
 func (s *Survey) Update(pid int, files map[int]File, threads []Thread) error {
-	if s.files, s.connections = files, nil; len(files) == 0 {
+	if s.files, s.connections, s.known = files, nil, map[ID]bool{}; len(files) == 0 {
 		return nil
 	}
 	m, err := openMemory(pid, os.O_RDONLY)
@@ -64,12 +65,14 @@ func (s *Survey) Update(pid int, files map[int]File, threads []Thread) error {
 	for _, t := range threads {
 		answers = append(answers, m.answers(t, code)...)
 	}
+	seen := map[uint64]bool{}
 	consider := func(places []uint64) (enough bool) {
 		for _, at := range places {
-			if slices.ContainsFunc(s.connections, func(c connection) bool { return c.at == at }) {
+			if seen[at] {
 				continue
 			} else if c, is := m.connection(at, files); is {
-				s.connections = append(s.connections, c)
+				id := files[c.fd].ID
+				s.connections, seen[at], s.known[id] = append(s.connections, c), true, s.known[id] || !c.wrong
 			}
 		}
 		return s.busy(answers) || len(s.unexplained()) == 0
@@ -145,20 +148,23 @@ func (s *Survey) unexplained() map[int]bool {
 }
 
 // Knows reports whether a descriptor's file has a sound connection.
-func (s *Survey) Knows(fd int) bool {
-	return slices.ContainsFunc(s.connections, func(c connection) bool { return !c.wrong && s.files[c.fd].ID == s.files[fd].ID })
-}
+func (s *Survey) Knows(fd int) bool { return s.known[s.files[fd].ID] }
 
-// Mistakes reports whether SQLite has a descriptor, but takes it for another file's.
-func (s *Survey) Mistakes(fd int) bool {
-	return slices.ContainsFunc(s.connections, func(c connection) bool { return c.wrong && c.fd == fd }) && s.unexplained()[fd]
+// Mistaken returns the descriptors that SQLite has, but takes for another file's.
+func (s *Survey) Mistaken() map[int]bool {
+	all, unexplained := map[int]bool{}, s.unexplained()
+	for _, c := range s.connections {
+		all[c.fd] = unexplained[c.fd]
+	}
+	return all
 }
 
 // Records returns each once.
 func (s *Survey) Records() (all []Record) {
+	seen := map[uint64]bool{0: true}
 	for _, c := range s.connections {
-		if c.record != 0 && !slices.ContainsFunc(all, func(r Record) bool { return r.At == c.record }) {
-			all = append(all, Record{c.record, s.files[c.fd].ID, c.fd})
+		if !seen[c.record] {
+			all, seen[c.record] = append(all, Record{c.record, s.files[c.fd].ID, c.fd}), true
 		}
 	}
 	return all
