@@ -6,6 +6,8 @@
 
 **Cause.** CRIU loses those locks as it restores. The target takes them again from the inventory, but a program keeps the supervisor that started it, and that of 0.5 sends none.
 
-**Open.** The target could take them from CRIU's own image of locks. To refuse every program of 0.5 would keep an upgraded fleet from being drained.
+**Fix.** Without an inventory, the target takes them from CRIU's own image of locks. To refuse every program of 0.5 would keep an upgraded fleet from being drained.
 
 **Tests.** `program-of-0-5-loses-its-lock-after-the-finish`.
+
+**Cost.** A visit to the process for each lock, in that one freeze; not timed. By the code, a lock that was taken through an inherited descriptor is not in that image, and is still lost.

@@ -112,7 +112,8 @@ bugs:
   - name: unix-connection-loses-its-listeners-name
     kind: wrong answer
     text: >-
-      After a live move, `getsockname` and `getpeername` no longer give the listener's name for a Unix connection that was accepted before it. Its data flows as before.
+      After a live move, `getsockname` and `getpeername` give an empty or abstract name, and not the listener's, for a Unix connection that was accepted before it. Its data flows as before.
+    scripts: [move-renames-a-unix-connection]
     tests:
       - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
   - name: move-to-a-host-of-0-5-drops-small-state
@@ -125,11 +126,6 @@ bugs:
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
-  - name: program-of-0-5-loses-its-lock-after-the-finish
-    kind: wrong answer
-    text: >-
-      The first move of a program that 0.5 started drops its fcntl locks on mapped files, even after the upgrade. Start such a program again before it moves.
-    scripts: [program-of-0-5-loses-its-lock-after-the-finish]
   - name: exec-under-a-hidden-root-has-another-clock
     kind: wrong answer
     text: >-
@@ -151,6 +147,7 @@ bugs:
       If CRIU is killed in a dump, and the task is also sent `SIGCONT` or handles all three stop signals, a sleep can end early and a socket call can fail. With `SIGCONT`, a process of several threads can die, and so, even without it, can one whose seccomp filter kills for one of CRIU's calls.
     tests:
       - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
+      - {package: internal/task/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -320,6 +317,16 @@ bugs:
     text: >-
       A Podman container with a network of its own is started with `--requires` on one that is moving. The source then keeps its copy of the moved one. Remove the dependant.
     scripts: [podman-late-dependant-keeps-the-sources-copy]
+  - name: current-node-never-moves-live
+    kind: other promise
+    text: >-
+      A current Node (22.22 and later) always keeps an io_uring, and so is refused a live move. Use Node 20, or a seccomp profile that forbids `io_uring_setup`.
+    scripts: [current-node-never-moves-live]
+  - name: computing-program-with-static-sqlite-never-moves
+    kind: other promise
+    text: >-
+      A program with SQLite linked statically that calls `stat` on its open database, and then only computes, can be refused a live move until it leaves that function.
+    scripts: [computing-program-with-static-sqlite-never-moves]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
