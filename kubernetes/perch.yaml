@@ -274,7 +274,7 @@ webhooks:
   - {apiGroups: ["*"], apiVersions: ["*"], operations: [CREATE, UPDATE], resources: ["*"], scope: Namespaced}
   namespaceSelector:
     matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system, kube-system]}]
-  matchConditions:
+  matchConditions: # The controller adds one, which lists the pods that have moved.
   - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
   - name: gets-a-pod-as-owner
     expression: >-

@@ -46,7 +46,9 @@ func (m *move) carry(ctx context.Context) error {
 		m.remake()
 		return nil
 	}
-	if err := m.dateRequest(ctx); err != nil {
+	if err := m.listMoved(ctx); err != nil {
+		return err
+	} else if err := m.dateRequest(ctx); err != nil {
 		return err
 	}
 	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {

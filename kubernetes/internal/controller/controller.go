@@ -11,6 +11,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/go-logr/logr"
@@ -75,6 +76,8 @@ type Controller struct {
 	cache  kube.Reader
 	events events.EventRecorder
 	turns  turns
+	// listing is held in listMoved.
+	listing sync.Mutex
 	// life ends when the process is told to stop. It gives up its lease only once the webhook has answered everyone.
 	life context.Context
 }
@@ -101,6 +104,7 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
 			Complete(reconcile.Func(c.endLingering)),
 		mgr.Add(manager.RunnableFunc(c.followStore)),
+		mgr.Add(manager.RunnableFunc(c.keepListingMoved)),
 	)
 }
 

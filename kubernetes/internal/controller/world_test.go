@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	admissionv1 "k8s.io/api/admissionregistration/v1"
 	appsv1 "k8s.io/api/apps/v1"
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -76,7 +77,7 @@ func newWorld(t *testing.T, ownerKind string) *world {
 	scheme := runtime.NewScheme()
 	api.AddToScheme(scheme)
 	w := &world{T: t, holder: "first", requests: map[string]error{}, task: client.Task{State: client.TaskRunning, Host: "a"}}
-	w.must(errors.Join(corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), batchv1.AddToScheme(scheme)))
+	w.must(errors.Join(admissionv1.AddToScheme(scheme), corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), batchv1.AddToScheme(scheme)))
 	w.owner = metav1.OwnerReference{APIVersion: "apps/v1", Kind: ownerKind, Name: "db", UID: "owner", Controller: new(true)}
 	p := &corev1.Pod{
 		ObjectMeta: metav1.ObjectMeta{

@@ -46,6 +46,7 @@ func FollowMoves(ctx context.Context, from kube.Reader, cgroup string) error {
 		return fmt.Errorf("divert kubelet's probes: %w", err)
 	}
 	defer d.close()
+	held := holds{pod.Machine, prober, map[string]*hold{}}
 	for wait.For(ctx, excuseEvery) {
 		var pods corev1.PodList
 		if err := from.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {
@@ -54,6 +55,10 @@ func FollowMoves(ctx context.Context, from kube.Reader, cgroup string) error {
 			return err
 		} else if err := condemnTwins(pods.Items); err != nil {
 			slog.Warn("a pod may arrive in a twin that has been deleted", "err", err)
+		}
+		ports, err := touchyPorts(pods.Items)
+		if err := errors.Join(err, held.update(ctx, ports, d.applied)); err != nil {
+			slog.Warn("cannot keep a freeze apart from its pod's probes", "err", err)
 		}
 	}
 	return nil
@@ -132,10 +137,8 @@ func (s *substitute) routes(pods []corev1.Pod, runningPods func() (map[string]bo
 			ip = arrival.Task.Addr()
 		}
 		for _, probe := range networkProbes(p) {
-			if arrival != nil || probe.failureThreshold > 1 { // or one that is under way as the freeze begins would be too many
-				if running, err := runningPods(); err == nil && running[string(p.UID)] {
-					continue
-				}
+			if running, err := runningPods(); err == nil && running[string(p.UID)] {
+				break
 			}
 			if at := netip.AddrPortFrom(ip, probe.port); probe.secure {
 				routes[at] = s.secure

@@ -34,7 +34,7 @@ func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
 		"at rest": {nil, 1, true, false},
 		"copied":  {moving, 3, true, false},
 		"frozen":  {moving, 3, false, true},
-		"touchy":  {moving, 1, true, true},
+		"touchy":  {moving, 1, true, false},
 		"awaited": {twin, 3, false, true},
 		"arrived": {twin, 1, true, false},
 	} {

@@ -25,6 +25,9 @@ import (
 // execPatience is how long a probe may take to end. Others wait meanwhile, and by default fail after a second.
 const execPatience = 800 * time.Millisecond
 
+// gatePatience bounds the wait for perch-services, which stands in the gate while some probes over the network last.
+const gatePatience = 30 * time.Second
+
 // Quiesce is the last step before the freeze. It holds new execs back until Settle or Remove, and waits for those that run.
 func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 	all, err := e.running(n)
@@ -32,7 +35,10 @@ func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 		return err
 	} else if err := checkSubPathsStayed(n, all); err != nil {
 		return err
-	} else if err := pod.Machine.CloseGate(ctx, n.Attached); err != nil {
+	}
+	closing, stop := context.WithTimeoutCause(ctx, gatePatience, errors.New("a probe has not ended, or perch-services hangs"))
+	defer stop()
+	if err := pod.Machine.CloseGate(closing, n.Attached); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, execPatience)

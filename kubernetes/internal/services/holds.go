@@ -1,0 +1,115 @@
+package services
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	corev1 "k8s.io/api/core/v1"
+
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/kubernetes/api"
+)
+
+// A probe that is under way as a freeze begins fails, and some may not fail even once. For those this file stands in the
+// pod's gate, as an exec does, so that the freeze waits until they are diverted and the last real one has ended.
+
+// touchyPorts returns the addresses with such a probe, by the sandboxes of the pods that are leaving the node.
+func touchyPorts(pods []corev1.Pod) (map[string][]netip.AddrPort, error) {
+	byUID, bySandbox := map[string][]netip.AddrPort{}, map[string][]netip.AddrPort{}
+	for i := range pods {
+		if p := &pods[i]; p.Annotations[api.MovingKey] != "" && p.Annotations[pod.ArrivalKey] == "" && p.DeletionTimestamp == nil {
+			ip, _ := netip.ParseAddr(p.Status.PodIP)
+			for _, probe := range networkProbes(p) {
+				if probe.failureThreshold == 1 {
+					byUID[string(p.UID)] = append(byUID[string(p.UID)], netip.AddrPortFrom(ip, probe.port))
+				}
+			}
+		}
+	}
+	if len(byUID) == 0 {
+		return nil, nil
+	}
+	records, err := wrapper.Records()
+	for _, r := range records {
+		if r.Pod != nil && r.Pod.Name == "" && byUID[r.Pod.UID] != nil {
+			bySandbox[r.Pod.Sandbox] = byUID[r.Pod.UID]
+		}
+	}
+	return bySandbox, err
+}
+
+type hold struct {
+	lock *os.File
+	// diverted is as of the last round, since a connection that has just missed the detour is not listed at once.
+	diverted bool
+}
+
+type holds struct {
+	gates     pod.Sandboxes
+	prober    string
+	bySandbox map[string]*hold
+}
+
+// update holds back the freeze of each of those sandboxes, until the routes in force keep all probes from its ports.
+func (all holds) update(ctx context.Context, ports map[string][]netip.AddrPort, routes map[netip.AddrPort]netip.AddrPort) (failed error) {
+	for sandbox, h := range all.bySandbox {
+		was, needed := h.diverted, ports[sandbox] != nil
+		if h.diverted = needed && routes[ports[sandbox][0]].IsValid(); was && h.diverted {
+			probed, err := isConnected(all.prober, ports[sandbox])
+			needed, failed = probed || err != nil, errors.Join(failed, err)
+		}
+		if !needed {
+			failed = errors.Join(failed, h.lock.Close())
+			delete(all.bySandbox, sandbox)
+		}
+	}
+	once, cancel := context.WithCancel(ctx)
+	cancel()
+	for sandbox := range ports {
+		if all.bySandbox[sandbox] != nil {
+			continue
+		} else if lock, err := all.gates.Pass(once, sandbox); err == nil {
+			all.bySandbox[sandbox] = &hold{lock: lock}
+		} else if !errors.Is(err, context.Canceled) { // which says that the gate is closed
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
+}
+
+// isConnected reports whether a program of the node has, or is opening, a TCP connection to one of the addresses.
+func isConnected(command string, to []netip.AddrPort) (bool, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false, err
+	}
+	sockets, err := proc.NetTCP6()
+	var links []string
+	for _, s := range sockets {
+		if ip, _ := netip.AddrFromSlice(s.RemAddr); s.Inode != 0 && slices.Contains(to, netip.AddrPortFrom(ip, uint16(s.RemPort))) {
+			links = append(links, socketLink(s.Inode))
+		}
+	}
+	if len(links) == 0 {
+		return false, err
+	}
+	processes, err := proc.AllProcs()
+	for _, p := range processes {
+		if name, _ := p.Comm(); name != command { // it may have ended
+			continue
+		}
+		open, err := p.FileDescriptorTargets()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		} else if slices.ContainsFunc(open, func(link string) bool { return slices.Contains(links, link) }) {
+			return true, nil
+		}
+	}
+	return false, err
+}
