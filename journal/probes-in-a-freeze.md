@@ -12,4 +12,4 @@
 
 The program is attached by a link, so it ends with the process that answers. Otherwise a crash would leave probes going to a closed port.
 
-The gate is read every 50 ms, so one probe can meet the freeze unexcused. A probe that may not fail even once is therefore excused for the whole copy.
+The gate is read every 50 ms, so one probe can meet the freeze unexcused. A probe that may not fail even once therefore [holds the freeze back](bugs/copy-hides-a-probe-that-may-fail-only-once.md).

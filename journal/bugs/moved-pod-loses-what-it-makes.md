@@ -10,4 +10,4 @@
 
 **Tests.** Those scripts, and `TestWhatAPodMakesUnderAnEarlierUIDBelongsToIt`.
 
-**Cost.** Giving an object a pod as its owner takes a call to the controller, and fails while none runs.
+**Cost.** Naming such a UID takes a call to the controller, and [fails while none runs](owning-by-a-pod-needs-the-controller.md).
