@@ -1,6 +1,6 @@
 # No pod could be named as an owner while no controller ran
 
-**Found by** the author of [the fix that caused it](moved-pod-loses-what-it-makes.md) (`owning-by-a-pod-needs-the-controller`). It was in no release.
+**Found by** the author of [the fix that caused it](moved-pod-loses-what-it-makes.md) (`owning-by-a-pod-needs-the-controller`). An independent test then found that no pod got its ephemeral volume (`ephemeral-volume-needs-the-controller`). It was in no release.
 
 **Cause.** The API server asked the webhook about every new reference to a pod, also to one that had never moved, and refused the object if nobody answered.
 

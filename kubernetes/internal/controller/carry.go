@@ -42,6 +42,9 @@ func (m *move) carry(ctx context.Context) error {
 	case !alive(m.to):
 		m.enter(api.Undoing, "its twin was deleted")
 		return nil
+	case isStarting(m.from):
+		m.enter(api.Placing, "")
+		return nil
 	case outdated(m.from, m.to): // Once it is marked, a policy refuses changes.
 		m.remake()
 		return nil

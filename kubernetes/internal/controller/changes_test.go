@@ -136,3 +136,23 @@ func TestATenantsPodMovesOnceEveryNodeExcusesItsProbes(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondHopWaitsForAStartupProbe(t *testing.T) {
+	inWorld(t, "StatefulSet", func(w *world) {
+		w.changeLiving(func(p *corev1.Pod) { p.Spec.Containers[0].StartupProbe = new(corev1.Probe) })
+		w.stopBetweenHops()
+		w.changeLiving(func(p *corev1.Pod) {
+			p.Status.Conditions, p.Status.ContainerStatuses = nil, []corev1.ContainerStatus{{Name: "db", Started: new(false)}}
+		})
+		w.full = false
+		if w.run(90, nil); w.moves != 1 {
+			w.Fatal("it moved as it was starting")
+		}
+		w.changeLiving(func(p *corev1.Pod) {
+			p.Status.Conditions, p.Status.ContainerStatuses[0].Started = readyStatus().Conditions, new(true)
+		})
+		if w.run(140, nil); w.moves != 2 {
+			w.Errorf("once it has started, the move is %+v", w.move().Status)
+		}
+	})
+}

@@ -48,6 +48,15 @@ func hasStarted(twin *corev1.Pod) bool {
 	return twin.Status.PodIP != "" && (isReady(twin) || unprobed(twin) && len(all) > 0 && !slices.ContainsFunc(all, waits))
 }
 
+// isStarting reports whether a container has restarted, and has yet to pass its startup probe. Its twin has passed that
+// unrun, so the new kubelet would hold it to its liveness probe.
+func isStarting(p *corev1.Pod) bool {
+	return slices.ContainsFunc(slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses), func(s corev1.ContainerStatus) bool {
+		probed := func(c corev1.Container) bool { return c.Name == s.Name && c.StartupProbe != nil }
+		return (s.Started == nil || !*s.Started) && slices.ContainsFunc(containers(p), probed)
+	})
+}
+
 func overNetwork(probe *corev1.Probe) bool { return probe != nil && probe.Exec == nil }
 
 // refusesProbes reports whether a pod has such a container, and only its own node may probe it.

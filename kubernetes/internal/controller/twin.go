@@ -40,7 +40,7 @@ func (m *move) place(ctx context.Context) error {
 		m.remake()
 	case difference(m.from, m.to) != "":
 		m.giveUp(difference(m.from, m.to))
-	case hasStarted(m.to):
+	case hasStarted(m.to) && !isStarting(m.from):
 		m.enter(api.Moving, "")
 	case !isReady(m.from) && !gated(m.to) && m.to.Spec.NodeName != "": // so it may never report that it has started
 		m.remake()
@@ -84,6 +84,8 @@ func (m *move) awaitTwin(ctx context.Context) error {
 	waits, limit := fmt.Sprintf("its twin %s is not ready on %s", m.to.Name, m.to.Spec.NodeName), m.StartTimeout
 	if m.to.Spec.NodeName == "" {
 		waits, limit = "no node has taken its twin. "+condition(m.to, corev1.PodScheduled).Message, m.ScheduleTimeout
+	} else if isStarting(m.from) {
+		waits = "it has not passed its startup probe"
 	}
 	patient := m.Between() && m.to.Spec.NodeName == "" // since another twin would only wait in its place
 	if m.Status.Message = waits; !patient && time.Since(waitingSince(m.to)) > limit {

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 	corev1 "k8s.io/api/core/v1"
 
 	"perch.example/perch/internal/task/pod"
@@ -26,7 +28,7 @@ func touchyPorts(pods []corev1.Pod) (map[string][]netip.AddrPort, error) {
 		if p := &pods[i]; p.Annotations[api.MovingKey] != "" && p.Annotations[pod.ArrivalKey] == "" && p.DeletionTimestamp == nil {
 			ip, _ := netip.ParseAddr(p.Status.PodIP)
 			for _, probe := range networkProbes(p) {
-				if probe.failureThreshold == 1 {
+				if probe.failureThreshold == 1 && !probe.failing {
 					byUID[string(p.UID)] = append(byUID[string(p.UID)], netip.AddrPortFrom(ip, probe.port))
 				}
 			}
@@ -85,21 +87,17 @@ func (all holds) update(ctx context.Context, ports map[string][]netip.AddrPort, 
 
 // isConnected reports whether a program of the node has, or is opening, a TCP connection to one of the addresses.
 func isConnected(command string, to []netip.AddrPort) (bool, error) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false, err
-	}
-	sockets, err := proc.NetTCP6()
+	sockets, err := netlink.SocketDiagTCP(unix.AF_INET6)
 	var links []string
 	for _, s := range sockets {
-		if ip, _ := netip.AddrFromSlice(s.RemAddr); s.Inode != 0 && slices.Contains(to, netip.AddrPortFrom(ip, uint16(s.RemPort))) {
-			links = append(links, socketLink(s.Inode))
+		if ip, _ := netip.AddrFromSlice(s.ID.Destination); s.INode != 0 && slices.Contains(to, netip.AddrPortFrom(ip, s.ID.DestinationPort)) {
+			links = append(links, socketLink(uint64(s.INode)))
 		}
 	}
 	if len(links) == 0 {
 		return false, err
 	}
-	processes, err := proc.AllProcs()
+	processes, err := procfs.AllProcs()
 	for _, p := range processes {
 		if name, _ := p.Comm(); name != command { // it may have ended
 			continue

@@ -1,6 +1,7 @@
 package services
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,7 +11,9 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/grpchealth"
@@ -79,11 +82,22 @@ func runningPods() (map[string]bool, error) {
 	return running, failed
 }
 
-// A substitute passes every probe.
+// A substitute answers probes as their pods last did.
 type substitute struct {
 	*http.Server
 	plain, secure netip.AddrPort
+	passes        atomic.Pointer[map[question]bool]
 }
+
+// A question tells apart the probes of one port. Its subject is an HTTP path or a gRPC service.
+type question struct{ host, subject string }
+
+func (s *substitute) fails(q question) bool {
+	passes, known := (*cmp.Or(s.passes.Load(), new(map[question]bool)))[q]
+	return known && !passes
+}
+
+type hostKey struct{}
 
 func newSubstitute() (*substitute, error) {
 	chain, key, err := cert.GenerateSelfSignedCertKey("localhost", nil, nil) // kubelet verifies none
@@ -106,11 +120,18 @@ func newSubstitute() (*substitute, error) {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s := &substitute{
-		&http.Server{Handler: mux, Protocols: protocols, ReadTimeout: time.Minute, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)}, // a TCP probe just hangs up
-		plain.Addr().(*net.TCPAddr).AddrPort(), secure.Addr().(*net.TCPAddr).AddrPort(),
+		Server: &http.Server{Handler: mux, Protocols: protocols, ReadTimeout: time.Minute, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)}, // a TCP probe just hangs up
+		plain:  plain.Addr().(*net.TCPAddr).AddrPort(), secure: secure.Addr().(*net.TCPAddr).AddrPort(),
 	}
-	mux.Handle(grpchealth.NewHandler(s))
-	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
+	path, health := grpchealth.NewHandler(s)
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		health.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), hostKey{}, r.Host)))
+	})
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if s.fails(question{r.Host, strings.TrimPrefix(r.RequestURI, "/")}) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
 	for _, l := range []net.Listener{plain, tls.NewListener(secure, &tls.Config{Certificates: []tls.Certificate{certificate}})} {
 		go func() { _ = s.Serve(l) }() // until Close
 	}
@@ -118,14 +139,17 @@ func newSubstitute() (*substitute, error) {
 }
 
 // Check implements grpchealth.Checker.
-func (*substitute) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (s *substitute) Check(ctx context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if s.fails(question{ctx.Value(hostKey{}).(string), r.Service}) {
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 }
 
-// routes returns where the probes that are excused now must go instead.
+// routes returns where the probes that are excused now must go instead, and prepares their answers.
 func (s *substitute) routes(pods []corev1.Pod, runningPods func() (map[string]bool, error)) map[netip.AddrPort]netip.AddrPort {
 	runningPods = sync.OnceValues(runningPods)
-	routes := map[netip.AddrPort]netip.AddrPort{}
+	routes, passes := map[netip.AddrPort]netip.AddrPort{}, map[question]bool{}
 	for i := range pods {
 		p := &pods[i]
 		if p.Annotations[api.MovingKey] == "" || p.DeletionTimestamp != nil {
@@ -140,24 +164,34 @@ func (s *substitute) routes(pods []corev1.Pod, runningPods func() (map[string]bo
 			if running, err := runningPods(); err == nil && running[string(p.UID)] {
 				break
 			}
-			if at := netip.AddrPortFrom(ip, probe.port); probe.secure {
+			at := netip.AddrPortFrom(ip, probe.port)
+			q := question{cmp.Or(probe.host, at.String()), probe.subject}
+			if passes[q] = passes[q] || !probe.failing; probe.failing {
+				continue
+			} else if probe.secure {
 				routes[at] = s.secure
 			} else if !routes[at].IsValid() {
 				routes[at] = s.plain
 			}
 		}
 	}
+	s.passes.Store(&passes)
 	return routes
 }
 
 type networkProbe struct {
+	question
 	port             uint16
 	secure           bool
 	failureThreshold int32
+	// failing marks the readiness probe of an unready container. A twin has none, since its own must get ready.
+	failing bool
 }
 
 func networkProbes(p *corev1.Pod) (all []networkProbe) {
 	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
+		unready := p.Annotations[pod.ArrivalKey] == "" && slices.ContainsFunc(slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses),
+			func(s corev1.ContainerStatus) bool { return s.Name == c.Name && !s.Ready })
 		number := func(port intstr.IntOrString) uint16 {
 			if at := slices.IndexFunc(c.Ports, func(p corev1.ContainerPort) bool { return p.Name == port.String() }); at >= 0 {
 				return uint16(c.Ports[at].ContainerPort)
@@ -165,15 +199,22 @@ func networkProbes(p *corev1.Pod) (all []networkProbe) {
 			return uint16(port.IntValue())
 		}
 		for _, probe := range []*corev1.Probe{c.StartupProbe, c.ReadinessProbe, c.LivenessProbe} {
-			switch {
-			case probe == nil:
-			case probe.TCPSocket != nil:
-				all = append(all, networkProbe{number(probe.TCPSocket.Port), false, probe.FailureThreshold})
-			case probe.HTTPGet != nil:
-				all = append(all, networkProbe{number(probe.HTTPGet.Port), probe.HTTPGet.Scheme == corev1.URISchemeHTTPS, probe.FailureThreshold})
-			case probe.GRPC != nil:
-				all = append(all, networkProbe{uint16(probe.GRPC.Port), false, probe.FailureThreshold})
+			if probe == nil || probe.Exec != nil {
+				continue
 			}
+			n := networkProbe{failureThreshold: probe.FailureThreshold, failing: unready && probe == c.ReadinessProbe}
+			switch get := probe.HTTPGet; {
+			case probe.TCPSocket != nil:
+				n.port = number(probe.TCPSocket.Port)
+			case get != nil:
+				n.port, n.secure, n.subject = number(get.Port), get.Scheme == corev1.URISchemeHTTPS, strings.TrimPrefix(get.Path, "/")
+				if at := slices.IndexFunc(get.HTTPHeaders, func(h corev1.HTTPHeader) bool { return strings.EqualFold(h.Name, "Host") }); at >= 0 {
+					n.host = get.HTTPHeaders[at].Value
+				}
+			case probe.GRPC != nil:
+				n.port, n.subject = uint16(probe.GRPC.Port), *cmp.Or(probe.GRPC.Service, new(""))
+			}
+			all = append(all, n)
 		}
 	}
 	return all

@@ -81,3 +81,35 @@ func TestTheSubstitutePassesOnlyTheProbersProbes(t *testing.T) {
 		t.Errorf("another program's connection gives %v", err)
 	}
 }
+
+func TestAFreezePassesNoReadinessProbeThatWasFailing(t *testing.T) {
+	s := must(newSubstitute())
+	defer func() { _ = s.Close() }()
+	port, url := int32(s.plain.Port()), "http://"+s.plain.String()
+	get := func(path string) *corev1.Probe {
+		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromInt32(port), Path: path}}}
+	}
+	var p corev1.Pod
+	p.Annotations, p.Status.PodIP = map[string]string{api.MovingKey: "db"}, "::1"
+	p.Spec.Containers = []corev1.Container{
+		{Name: "http", ReadinessProbe: get("/ready"), LivenessProbe: get("/live")},
+		{Name: "grpc", ReadinessProbe: &corev1.Probe{ProbeHandler: corev1.ProbeHandler{GRPC: &corev1.GRPCAction{Port: port}}}},
+		{Name: "tcp", ReadinessProbe: &corev1.Probe{ProbeHandler: corev1.ProbeHandler{TCPSocket: &corev1.TCPSocketAction{Port: intstr.FromInt32(1)}}}},
+	}
+	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "http"}, {Name: "grpc"}, {Name: "tcp"}}
+	if routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return nil, nil }); len(routes) != 1 || routes[s.plain] != s.plain {
+		t.Errorf("the routes are %v", routes)
+	}
+	for path, want := range map[string]int{"/ready": http.StatusServiceUnavailable, "/live": http.StatusOK} {
+		answer, err := http.Get(url + path)
+		if must(0, err); must(answer.StatusCode, answer.Body.Close()) != want {
+			t.Errorf("%s answers %s", path, answer.Status)
+		}
+	}
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	health := grpchealth.NewClient(&http.Client{Transport: &http.Transport{Protocols: protocols}}, url, connect.WithGRPC())
+	if answer := must(health.Check(t.Context(), &grpchealth.CheckRequest{})); answer.Status != grpchealth.StatusNotServing {
+		t.Errorf("gRPC answers %v", answer.Status)
+	}
+}
