@@ -62,6 +62,9 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	} else if in.made {
 		in.watch = r.watcher.add(in.file, unix.IN_CLOSE_WRITE)
 	}
+	if err := r.seal(in, false); err != nil {
+		return err
+	}
 	return in.file.Truncate(m.size)
 }
 
@@ -270,8 +273,10 @@ func (r *Receiver) closeFile(m message) (err error) {
 	if err := in.at(func(s spot) error {
 		if err := r.checkUndisturbed(in, s, digest(m.offset)); err != nil {
 			return err
+		} else if err := r.finish(in.arrived, s); err != nil {
+			return err
 		}
-		return r.finish(in.arrived, s)
+		return r.seal(in, true)
 	}); err != nil {
 		return err
 	}

@@ -57,7 +57,6 @@ type Receiver struct {
 	watcher watcher         // of the file that is being written
 
 	unsynced  *syncer
-	synced    time.Time // as in a window
 	windowEnd time.Time
 	adopted   bool // a directory in this round
 
@@ -106,6 +105,7 @@ type arrived struct {
 type product struct {
 	loan
 	contents digest
+	sealed   bool
 }
 
 // A loan is a borrowed file, from before it was compared with the task's.
@@ -123,7 +123,7 @@ func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
 		arrived: map[string]*arrived{}, asides: map[uint64]string{}, needs: map[uint64]need{}, hidden: map[string]string{}, declined: map[string]bool{},
-		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(), synced: coarseNow(),
+		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
 		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
@@ -485,8 +485,10 @@ func (r *Receiver) endRound(final bool) error {
 	var jobs errgroup.Group
 	jobs.Go(r.journal.sync)
 	jobs.Go(r.unsynced.sync)
-	r.synced = coarseNow()
-	return cmp.Or(jobs.Wait(), unclaim(&r.room))
+	if err := jobs.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(r.unsealAll(), unclaim(&r.room))
 }
 
 func (r *Receiver) finishDirs() error {

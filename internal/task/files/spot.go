@@ -216,7 +216,7 @@ func sized(get func([]byte) (int, error)) (string, error) {
 	}
 }
 
-// xattrs leaves out SELinux's label, which each machine's policy gives.
+// xattrs leaves out SELinux's label, which each machine's policy gives, and any [seal].
 func (s pin) xattrs() (all []xattr, err error) {
 	list, err := sized(func(b []byte) (int, error) { return unix.Listxattr(s.link, b) })
 	if errors.Is(err, unix.ENOTSUP) {
@@ -225,7 +225,7 @@ func (s pin) xattrs() (all []xattr, err error) {
 		return nil, s.failed("listxattr", err)
 	}
 	for _, name := range slices.Sorted(strings.SplitSeq(list, "\x00")) {
-		if name == "" || name == "security.selinux" {
+		if name == "" || name == "security.selinux" || name == sealName {
 			continue
 		}
 		if value, err := sized(func(b []byte) (int, error) { return unix.Getxattr(s.link, name, b) }); err == nil {

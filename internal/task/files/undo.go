@@ -21,21 +21,29 @@ func undo(steps []message) (failed error) {
 			made[m.other] = hidden
 		}
 	}
-	var lost *window // all end at once
 	for _, w := range windows {
-		failed, lost = cmp.Or(failed, w.addLost(steps, made)), &w
+		failed = cmp.Or(failed, w.addLost(steps, made))
+	}
+	var states map[seal]bool
+	if len(windows) > 0 {
+		states = map[seal]bool{}
+		for _, m := range steps {
+			if m.op == opMade {
+				states[sealOf(m.stamp(), true)] = true
+			}
+		}
 	}
 	paths := sortedKeys(made)
 	for _, path := range slices.Backward(paths) {
 		if !isAside(path) {
-			failed = cmp.Or(failed, unmake(path, made[path], lost))
+			failed = cmp.Or(failed, unmake(path, made[path], states))
 		}
 	}
 	for _, m := range slices.Backward(steps) {
 		if m.op == opSetAway {
 			failed, paths = cmp.Or(failed, putBack(m.other, m.path)), append(paths, m.path)
 		} else if m.op == opMade && isAside(m.path) {
-			failed = cmp.Or(failed, emptyAside(m.path), unmake(m.path, made[m.path], lost))
+			failed = cmp.Or(failed, emptyAside(m.path), unmake(m.path, made[m.path], states))
 		}
 	}
 	for _, m := range slices.Backward(steps) {
@@ -76,22 +84,26 @@ func emptyAside(dir string) error {
 	return unlessDisplaced(err)
 }
 
-// unmake removes a file if it is still the arrival's alone. lost is set if the journal may lack later steps.
-func unmake(path string, step message, lost *window) error {
+// unmake removes a file if it is still the arrival's alone. After a power cut, states has each in which the journal has a
+// file, since either may be behind the other.
+func unmake(path string, step message, states map[seal]bool) error {
 	return unlessDisplaced(atPath(path, func(s spot) error {
 		now, err := s.stat()
-		if err != nil {
+		sealed, unread := s.seal()
+		if err := cmp.Or(err, unread); err != nil {
 			return err
 		}
-		was := step.stamp()
+		was, is := step.stamp(), sealOf(stampOf(now), true)
 		ours := stampOf(now).identity() == was.identity() || now.isSocket() || was.ino == 0 && now.size == 0
-		written := now.isRegular() && (now.size != was.size || now.mtime != was.mtime)
-		byAnother := step.flags.has(flagFinal)
-		if lost != nil {
-			byAnother = !lost.mayHaveChanged(now)
+		last := sealOf(was, step.flags.has(flagFinal))
+		if states != nil && sealed.Ino != 0 {
+			last = sealed
 		}
-		if !ours || now.kind() != was.mode&unix.S_IFMT || written && byAnother {
-			return nil
+		if written := now.isRegular() && last.Final && is != last && !states[is]; !ours || now.kind() != was.mode&unix.S_IFMT || written {
+			if !ours || sealed.Ino == 0 {
+				return nil
+			}
+			return s.pinned(unix.S_IFREG, func(file pin, _ status) error { return file.unseal() })
 		}
 		if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
 			return err

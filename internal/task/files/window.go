@@ -18,8 +18,7 @@ const windowLength = 8 * time.Second
 // would take too long. The window itself is synced first, and tells after a power cut which files may be the arrival's.
 type window struct {
 	path   string
-	prefix string    // of the names that it makes, if the directory is not the task's own
-	synced time.Time // all that it did before then is on disk
+	prefix string // of the names that it makes, if the directory is not the task's own
 	end    time.Time
 	boot   string
 }
@@ -34,7 +33,7 @@ var thisBoot = func() string {
 func timeOf(t unix.Timespec) time.Time { return time.Unix(t.Unix()) }
 
 func (w window) message() message {
-	times := attrs{atime: unix.NsecToTimespec(w.synced.UnixNano()), mtime: unix.NsecToTimespec(w.end.UnixNano())}
+	times := attrs{mtime: unix.NsecToTimespec(w.end.UnixNano())}
 	return message{op: opWindow, path: w.path, other: w.prefix, names: []string{w.boot}, attrs: times}
 }
 
@@ -48,7 +47,7 @@ func (r *Receiver) openWindow(p *place) error {
 		if !p.written {
 			continue
 		}
-		w := window{path: p.path, synced: r.synced, end: r.windowEnd, boot: thisBoot()}
+		w := window{path: p.path, end: r.windowEnd, boot: thisBoot()}
 		if p.flags.has(flagPartial) {
 			w.prefix = hiddenPrefix
 		}
@@ -88,34 +87,31 @@ func lostWindows(steps []message) map[string]window {
 	all, boot := map[string]window{}, thisBoot()
 	for _, m := range steps {
 		if m.op == opWindow && strings.Join(m.names, "") != boot {
-			all[m.path] = window{path: m.path, prefix: m.other, synced: timeOf(m.atime), end: timeOf(m.mtime)}
+			all[m.path] = window{path: m.path, prefix: m.other, end: timeOf(m.mtime)}
 		}
 	}
 	return all
 }
 
-// mayHaveChanged reports whether the last change to a file that the arrival made may be its own. It leaves none with the
-// time of its write.
-func (w window) mayHaveChanged(s status) bool {
-	changed := timeOf(s.ctime)
-	return !changed.After(w.end) && (!changed.Before(w.synced) || s.mtime != s.ctime)
+func (w window) has(t unix.Timespec) bool {
+	return !timeOf(t).After(w.end) && !timeOf(t).Before(w.end.Add(-windowLength))
 }
 
 // made reports whether a file was born in the window as an arrival's are: closed to all others until it has the source's times.
 func (w window) made(s status) bool {
-	born := timeOf(s.born)
 	unfinished := s.mode&0o077 == 0 && int(s.uid) == os.Geteuid()
-	return !born.After(w.end) && !born.Before(w.end.Add(-windowLength)) && (unfinished || timeOf(s.mtime).Before(born))
+	return w.has(s.born) && (unfinished || timeOf(s.mtime).Before(timeOf(s.born)))
 }
 
-// addLost adds the files whose steps did not reach the disk.
+// addLost adds the files whose steps did not reach the disk. One with contents needs a seal, or a name that only a move gives.
 func (w window) addLost(steps []message, made map[string]message) error {
 	// known has the files that the arrival created, unlike those to which it only gave another name.
 	known, creating, planned := map[stamp]bool{}, map[string]bool{}, map[string]bool{}
+	latest := map[stamp]message{}
 	for _, m := range steps {
 		if file := m.stamp().identity(); m.op == opMade {
 			known[file] = known[file] || creating[m.path]
-			creating[m.path] = file.ino == 0
+			creating[m.path], latest[file] = file.ino == 0, m
 		} else if m.op == opPlanned && m.other == w.path {
 			for _, rel := range m.names {
 				planned[rel] = true
@@ -138,8 +134,17 @@ func (w window) addLost(steps []message, made map[string]message) error {
 	for _, e := range entries {
 		file, listed := stampOf(e.status), made[e.path]
 		aside := isAside(e.path) || isAside(filepath.Dir(e.path))
-		meant := len(planned) == 0 || planned[e.rel] || isMoves(filepath.Base(e.rel)) // a source of 0.5 sends no plan
-		if listed.stamp().identity() != file.identity() && !aside && (meant && w.made(e.status) || known[file.identity()]) {
+		if listed.stamp().identity() == file.identity() || aside {
+			continue
+		}
+		var has seal
+		if err := r.at(e.rel, func(s spot) (err error) { has, err = s.seal(); return err }); unlessDisplaced(err) != nil {
+			return err
+		}
+		meant := e.size == 0 && (len(planned) == 0 || planned[e.rel]) || isMoves(filepath.Base(e.rel)) // a source of 0.5 sends no plan
+		if known[file.identity()] {
+			made[e.path] = latest[file.identity()]
+		} else if has.Ino != 0 && w.has(e.born) || meant && w.made(e.status) {
 			made[e.path] = file.message(opMade, e.path)
 		}
 	}
