@@ -1,19 +1,21 @@
-# A cold move emptied a container's tmpfs
+# A cold move empties a container's tmpfs
 
-**Found by** an independent test of files, with `cold-move-empties-a-containers-tmpfs`.
+**Found by** an independent test of files. It is open, and `cold-move-empties-a-containers-tmpfs` shows it. So do `aborted-cold-move-empties-a-tmpfs` and `cold-move-to-a-host-of-0-5-empties-a-tmpfs`.
 
-**How it showed.** The container lost its files in tmpfs mounts and `/dev/shm`, and its edit of `/etc/hosts`.
+**How it shows.** The container loses its files in tmpfs mounts and `/dev/shm`, and its edit of `/etc/hosts`.
 
 **Cause.** The runtime unmounts those at the stop, and makes them anew at the start.
 
-**Fix.** The source holds a detached mount of each tmpfs through the stop. The target copies what has come into the new container's, between `runc create` and `runc start`, and so before the commit.
-The runtime's files travel in one more tmpfs. A target of 0.5 has no place for them under any other key, and would refuse the move.
+**What was tried.** The source held a detached mount of each tmpfs through the stop. The target copied what had come into the new container's, between `runc create` and `runc start`.
+Sockets were left out, `/run` and `/dev` started afresh, and a target of 0.5 was refused. Two independent tests then found these:
 
-No runtime starts a container with a used tmpfs, so some may count on an empty one. Hence sockets are left out, since `bind` would fail, and `/run` and `/dev` start afresh, as at a boot.
+| Script | How it showed | What mended it |
+|---|---|---|
+| `cold-move-needs-a-tmpfs-twice-on-the-target` | The move aborted for memory, after the stop. | Freeing each block as it was copied. For 450 MiB, the peak was then 507 MiB. |
+| `cold-move-overfills-a-tmpfs-with-its-images-files`, `images-copy-in-a-tmpfs-aborts-a-cold-move` | It aborted, since the image's files left no room. | Removing those first. Only the first script was played with that. |
+| `cold-move-keeps-the-old-hosts-address-in-etc-hosts` | `host.containers.internal` was the source. | Taking that line from the new file |
+| `cold-move-to-0-5-drops-what-the-stop-saves` | The refusal missed files that the stop wrote. | Nothing was tried. |
+| `cold-move-ends-a-container-that-needs-an-empty-tmpfs`, `cold-move-keeps-a-stale-lock-in-a-tmpfs` | An entry point's `mkfifo` or `mkdir` failed, and the container ended. | Nothing |
 
-**Tests.** `TestAColdMoveKeepsWhatAContainerHasInMemory`, `TestACopyKeepsMountPointsAndHasNoSockets` and `holds-server-in-a-tmpfs-through-moves`.
-
-**Cost.** The target has each tmpfs twice until the container starts. The copy was not timed.
-
-**Still open:** `aborted-cold-move-empties-a-tmpfs`. If the move aborts after the stop, Podman or containerd starts the container again, with empty ones. By then the supervisor that held them has ended.
-A fix needs the mounts to outlast it, and `perch-runc` to do the copy. None was tried. Under runc alone they are kept.
+**Why it was undone.** One container needs a name kept that another needs gone, and nothing in the files tells which. Every container has started with an empty tmpfs, and none with a used one.
+To end a healthy container is worse than to give it what a restart does. To drop pipes would mend `mkfifo`, but not `mkdir` or `O_EXCL`.

@@ -11,7 +11,7 @@
 | `power-cut-leaves-half-a-volume` | Half a volume stayed, and refused the next move. | Names reached the disk before the journal's steps. | See below. |
 
 A sync before each name would take one flush for each file. So an arrival syncs a *window* of 8 s, in which it may change its regions, and renews it as it goes.
-After a reboot, and only then, a file there with no step is the arrival's if it was born in the last window, and is either still closed to others or older than its birth. Where that cannot be told, the file stays.
+After a reboot, and only then, an empty file there with no step is the arrival's if it was born in the last window, and is either still closed to others or older than its birth. One with contents needs [a seal](recovery-guessed-whose-contents.md). Where that cannot be told, the file stays.
 A name outside any window has its step synced first. A file that is set aside gets a symbolic link beside it that says where it belongs.
 
 A `syncfs` of the runtime's storage was rejected on paper, since every container's move would wait for all of its neighbours' writes.

@@ -12,4 +12,4 @@ An arrival does not sync each step of its journal. So after a power cut, a file 
 
 **Test.** `TestARecoveryAfterAPowerCutSparesTheMachinesFiles`.
 
-**Cost.** One more sync of the journal in a round that makes a name among the machine's files, the freeze's too. That was not timed. A source of 0.5 sends no list, so its names are still told by their looks.
+**Cost.** One more sync of the journal in a round that makes a name among the machine's files, the freeze's too. That was not timed. A source of 0.5 sends no list, and a listed name proves nothing: see [the sequel](recovery-guessed-whose-contents.md).

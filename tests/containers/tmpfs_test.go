@@ -16,25 +16,3 @@ func TestAContainersSmallTmpfsMountsArriveAsTheyWere(t *testing.T) {
 	}
 	s.equal("its deleted file", sh.ask("$(cat <&4)"), "ghost")
 }
-
-func TestAColdMoveKeepsWhatAContainerHasInMemory(t *testing.T) {
-	t.Parallel()
-	for name, start := range runtimes {
-		t.Run(name, func(t *testing.T) {
-			s, id := start(t)
-			s.cold = true
-			const look = `$(cd /dev/shm; busybox stat -c '%n %F %a %h' . *; busybox md5sum large)`
-			before := s.dial(id, 7).do("cd /dev/shm; busybox seq 99999 >large; ln large twin; busybox mkfifo fifo", look)
-			if name == "runc" { // whose container no engine starts again
-				s.dial(id, 7).do(": >/tmp/linger", "")
-			}
-			if name != "runc" || !s.abortColdMove(id) {
-				s.move(id, s.b)
-			}
-			if life := s.dial(id, 7).ask("$(cat /data/life)"); name != "runc" && life != "start USR2 start" {
-				t.Skip("a try was aborted after the stop, which is the known bug aborted-cold-move-empties-a-tmpfs:", life)
-			}
-			s.equal("its files", s.dial(id, 7).ask(look), before)
-		})
-	}
-}

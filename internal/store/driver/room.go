@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -95,19 +96,26 @@ func (r *drainer) placeUnsized(now time.Time, t state.DrainTask, beside state.Ho
 // place returns the best target that has room for a need. With none, lack says why, unless room is not the reason.
 // wait says that moves which are still open may be.
 func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (to *state.Host, lack string, wait bool) {
-	best := func(fits func(*hostRoom) bool) *state.Host {
-		return r.lightest(now, t, func(h *state.Host) bool { return r.roomOf(h) == nil || fits(r.roomOf(h)) })
+	// A host that has failed the task may have no other disk for its files, and must not use up its tries meanwhile.
+	needAt := func(h *state.Host) wire.Resources {
+		if slices.Contains(t.FailedAt, h.ID) {
+			return need.Plus(wire.Resources{Disk: r.known(t.Task).OtherDisk})
+		}
+		return need
 	}
-	fits := func(room *hostRoom) bool { return room.free.Minus(room.promised).Holds(need) }
+	best := func(fits func(*hostRoom, wire.Resources) bool) *state.Host {
+		return r.lightest(now, t, func(h *state.Host) bool { return r.roomOf(h) == nil || fits(r.roomOf(h), needAt(h)) })
+	}
+	fits := func(room *hostRoom, need wire.Resources) bool { return room.free.Minus(room.promised).Holds(need) }
 	if to = best(fits); to != nil {
 		return to, "", false
 	}
-	if best(func(room *hostRoom) bool { return room.promised != wire.Resources{} }) != nil {
+	if best(func(room *hostRoom, _ wire.Resources) bool { return room.promised != wire.Resources{} }) != nil {
 		return nil, "", true
 	}
 	if first, _ := r.m.Target(r.drain, t); first != nil {
 		r.check(now, first) // which has it measure again
-		lack = fmt.Sprintf("no host that qualifies has room for task %v; on host %q %s", t.Task, first.Name, r.roomOf(first).free.Lack(need))
+		lack = fmt.Sprintf("no host that qualifies has room for task %v; on host %q %s", t.Task, first.Name, r.roomOf(first).free.Lack(needAt(first)))
 	}
 	return nil, lack, false
 }

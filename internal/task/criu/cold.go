@@ -53,7 +53,7 @@ func (m *member) stopping() (unix.Signal, time.Duration, error) {
 // Stop implements Stopper. The supervisor is in the task's network namespace, and starts the containers there if the move aborts.
 func (c *Container) Stop(ctx context.Context, t mover.Task) error {
 	if c.members[0].record != nil { // whose engine has stopped them, and would start them
-		return c.each(func(m *member) error { return m.packRuntimesFiles(ctx) })
+		return nil
 	}
 	if err := cmp.Or(c.each((*member).checkRuns), checkNoStranger(t, c.found)); err != nil {
 		return err
@@ -86,10 +86,4 @@ func (m *member) checkRuns() error {
 }
 
 // Load implements Loader. runc does all that can fail, and leaves each first process waiting to execute its program.
-func (c *Container) Load(ctx context.Context, _ mover.Task) error {
-	err := c.each(c.create)
-	for i := 0; i < len(c.members) && err == nil; i++ { // in turn, since they may share files
-		err = c.members[i].refill(ctx)
-	}
-	return err
-}
+func (c *Container) Load(context.Context, mover.Task) error { return c.each(c.create) }

@@ -94,7 +94,7 @@ func (c *Container) member(tree Tree) *member {
 
 // Trees implements Workload.
 func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err error) {
-	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil || m.Tmpfs != nil }) { // a check has come in mid-move
+	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil }) { // a check has come in mid-move
 		return c.trees(), nil
 	}
 	c.cold = t.Cold
@@ -121,11 +121,7 @@ func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, imag
 
 // Describe implements Workload.
 func (c *Container) Describe(context.Context, mover.Task) (any, error) {
-	if c.known = true; c.cold {
-		if err := c.holdTmpfs(); err != nil {
-			return nil, err
-		}
-	}
+	c.known = true
 	d := description{bundle: c.members[0].bundle}
 	for _, m := range c.members[1:] {
 		d.Others = append(d.Others, m.bundle)
@@ -263,8 +259,6 @@ func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
 	return c.each(func(m *member) error {
 		if m.due {
 			if err := c.create(m); err != nil {
-				return err
-			} else if err := m.refill(context.WithoutCancel(ctx)); err != nil {
 				return err
 			}
 		}

@@ -37,21 +37,6 @@ func (o *omitted) demands() (all []string) {
 	return slices.Compact(all)
 }
 
-// coldDemands is for before the stop, since an abort after that would empty each tmpfs too.
-func (c *Container) coldDemands() []string {
-	for _, m := range c.members {
-		if slices.ContainsFunc(m.Tmpfs, largeTmpfs.mayHaveTasksFiles) {
-			return []string{"files in a tmpfs"}
-		}
-	}
-	return nil
-}
-
-func (t largeTmpfs) mayHaveTasksFiles() bool {
-	entries, err := os.ReadDir(ownLink(t.top))
-	return t.Point != runtimesFiles && (err != nil || len(entries) > 0)
-}
-
 func (s *sender) demand(all []string) error {
 	if len(all) == 0 {
 		return nil

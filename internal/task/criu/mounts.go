@@ -45,7 +45,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			if err := m.checkMounted(i, tree); err != nil {
 				return nil, err
 			}
-			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // see holdTmpfs
+			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
 				add(tree)
 			}
 		}

@@ -15,8 +15,6 @@ type largeTmpfs struct {
 	Device  uint64 `json:"device"`
 	Source  string `json:"source"`
 	Options string `json:"options"`
-	// Point is where the container has it, if that moves cold.
-	Point string `json:"point,omitempty"`
 	// top is a mount of it that is in no namespace.
 	top *os.File
 }
@@ -53,7 +51,7 @@ func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) 
 			}
 		}
 		if top, err := uncover(place); err == nil {
-			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, "", os.NewFile(uintptr(top), m.Mountpoint)})
+			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, os.NewFile(uintptr(top), m.Mountpoint)})
 		}
 	})
 	return all, err
@@ -61,9 +59,6 @@ func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) 
 
 // create makes the target's. It gets its limits later, since a round may add to it before it takes away.
 func (t *largeTmpfs) create() error {
-	if t.top != nil { // it is the source's, which an abort will need
-		return nil
-	}
 	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("fsopen", err)

@@ -82,8 +82,8 @@ func (l Ledger) CheckUnclaimed(v Volumes) error {
 	if len(dirs) == 0 {
 		return nil
 	}
-	err := l.awaitUnclaimed(func(path string) bool {
-		return slices.ContainsFunc(dirs, func(dir string) bool { return overlap(dir, path) })
+	err := l.awaitUnclaimed(func(claim message) bool {
+		return slices.ContainsFunc(dirs, func(dir string) bool { return overlap(dir, claim.path) })
 	})
 	for _, dir := range dirs {
 		_, missing := stat(dir) // the abort of an arrival removes it
@@ -97,19 +97,22 @@ func LedgersLink(machine string) string { return filepath.Join(machine, "ledgers
 
 // CheckMountsUnclaimed fails if a container would share files that a task is bringing to a machine. Sources may have links.
 func CheckMountsUnclaimed(machine string, mounts []Mount) error {
-	return Ledger(filepath.Join(LedgersLink(machine), "none")).awaitUnclaimed(func(path string) bool {
+	return Ledger(filepath.Join(LedgersLink(machine), "none")).awaitUnclaimed(func(claim message) bool {
 		return slices.ContainsFunc(mounts, func(m Mount) bool {
 			m.Source, _ = resolve(m.Source)
-			return m.Reaches(path, true)
+			if claim.flags.has(flagPrivate) { // as in [users.mounter]
+				return within(m.Source, claim.path)
+			}
+			return m.Reaches(claim.path, true)
 		})
 	})
 }
 
-func (l Ledger) awaitUnclaimed(needs func(path string) bool) error {
+func (l Ledger) awaitUnclaimed(needs func(claim message) bool) error {
 	for end := time.Now().Add(startPatience); ; time.Sleep(nap) {
 		err := unlessDisplaced(l.withClaims(func(others []message) error {
 			for _, theirs := range others {
-				if theirs.flags.has(flagFresh) && needs(theirs.path) {
+				if theirs.flags.has(flagFresh) && needs(theirs) {
 					return obstacle("choose another directory", "a task that is moving to this machine has %s", theirs.path)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -353,4 +354,33 @@ func TestNoContainerJoinsAVolumeThatIsArriving(t *testing.T) {
 	refused(t, m.step(true), "the container of")
 	m.abort(t)
 	must(t, CheckMountsUnclaimed(machine, mounts))
+}
+
+func TestAMountOfTheRuntimesStorageOwnsNoVolumeThatIsArriving(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Volume})
+	fill(t, a.dir, "state", "one")
+	m, machine, storage := begin(a, b), t.TempDir(), filepath.Dir(fill(t, b.dir))
+	linger(t, &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}, "mount --bind -o ro "+storage+" "+t.TempDir())
+	must(t, os.Symlink(b.task.Ledger.dir(), LedgersLink(machine)), m.step(false))
+	must(t, CheckMountsUnclaimed(machine, []Mount{{storage, storage, false}, {storage, "/logs", false}}), m.step(true))
+	m.commit(t)
+}
+
+func TestAnAbortLeavesInAVolumeOnlyWhatAnotherWrote(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Volume})
+	shell(t, fill(t, a.dir, "dir/whole", "one", "edited", "two", "unfinished", "marker"), "ln dir/whole link; ln -s link soft")
+	fill(t, b.dir)
+	m := begin(a, b)
+	must(t, m.send(false))
+	refused(t, m.receiver.Receive(t.Context(), bytes.NewReader(m.stream[:bytes.Index(m.stream, []byte("marker"))]), false), "cut short")
+	shell(t, b.dir, "test -e unfinished; echo >>edited; echo >new")
+	m.abort(t)
+	if got := sortedKeys(picture(t, b.dir)); !slices.Equal(got, []string{"", "/edited", "/new"}) {
+		t.Error("the volume has", got)
+	}
 }

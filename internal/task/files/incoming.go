@@ -47,8 +47,8 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 		if in.arrived, err = r.known(s, m); err == nil {
 			in.file, err = s.open(unix.O_WRONLY)
 		}
-	case p.flags.has(flagPrivate) && (m.path == "" || r.mayBeMountedOn(s)): // the runtime may have mounted this very file
-		in.arrived = &arrived{place: p, rel: m.path, attrs: m.attrs}
+	case p.flags.has(flagPrivate) && m.path == "": // the runtime may have mounted this very file
+		in.arrived = &arrived{place: p, attrs: m.attrs}
 		r.arrived[s.path] = in.arrived
 		in.file, err = s.open(unix.O_WRONLY | unix.O_TRUNC)
 	default:
@@ -62,7 +62,7 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	} else if in.made {
 		in.watch = r.watcher.add(in.file, unix.IN_CLOSE_WRITE)
 	}
-	if err := r.seal(in, false); err != nil {
+	if err := cmp.Or(r.seal(in, false), r.noteFilled(in, false)); err != nil {
 		return err
 	}
 	return in.file.Truncate(m.size)
@@ -276,7 +276,7 @@ func (r *Receiver) closeFile(m message) (err error) {
 		} else if err := r.finish(in.arrived, s); err != nil {
 			return err
 		}
-		return r.seal(in, true)
+		return cmp.Or(r.seal(in, true), r.noteFilled(in, true))
 	}); err != nil {
 		return err
 	}

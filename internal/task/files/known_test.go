@@ -36,3 +36,19 @@ func TestAWriterThatComesAfterTheLastRoundIsSeen(t *testing.T) {
 		known.Fails(t, "move-misses-a-late-writer", symptom)
 	}
 }
+
+func TestARecoveryEmptiesAVolume(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Volume})
+	fill(t, a.dir, "table", "rows")
+	fill(t, b.dir)
+	m := begin(a, b)
+	must(t, m.step(false), m.sender.Stayed())
+	m.crash(t)
+	must(t, b.task.Ledger.Recover(true))
+	var symptom error
+	if len(picture(t, b.dir)) > 1 {
+		symptom = errors.New("it has the files of the first round")
+	}
+	known.Fails(t, "crash-leaves-half-a-volume-that-another-names", symptom)
+}

@@ -44,11 +44,11 @@ type Receiver struct {
 	hidden   map[string]string   // the paths that files have until they are published, by their own
 	declined map[string]bool     // optional files of which the machine has its own
 	asides   map[uint64]string   // by mount
+	filled   map[fileID]stamp    // the regular files in volumes; zero while one is being written
 	file     *incoming
 	rounds   uint64 // that have ended
 	final    bool   // the present one is the last
 	complete bool
-	mounted  bool // a container has its trees already
 
 	claims  []*os.File
 	room    []*os.File      // claims that end with the round
@@ -123,7 +123,7 @@ func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
 		arrived: map[string]*arrived{}, asides: map[uint64]string{}, needs: map[uint64]need{}, hidden: map[string]string{}, declined: map[string]bool{},
-		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(),
+		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, filled: map[fileID]stamp{}, unsynced: newSyncer(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
 		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
@@ -623,7 +623,9 @@ func (r *Receiver) Keep() (err error) {
 }
 
 // Discard ends one whose task has not run here. The machine's files are as they were. Private trees are left to their runtime.
-func (r *Receiver) Discard() error { return errors.Join(r.journal.end(undo), r.close()) }
+func (r *Receiver) Discard() error {
+	return errors.Join(r.journal.end(undo), r.emptyVolumes(), r.close())
+}
 
 // Release ends one whose outcome is not known. Its files stay, and [Ledger.Recover] settles them.
 func (r *Receiver) Release() error { return errors.Join(r.close(), r.journal.release()) }

@@ -51,8 +51,7 @@ type Sender struct {
 	paged    int // the blocks that have been given their pages' hashes
 	buf      [blockSize]byte
 
-	rounds       uint64 // that have begun
-	dropsSockets bool
+	rounds uint64 // that have begun
 
 	recording sync.WaitGroup
 	recordErr error
@@ -366,9 +365,6 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 		return nil, err
 	}
 	for _, e := range entries {
-		if p.dropsSockets && e.isSocket() {
-			continue
-		}
 		n := &name{entry: e, channel: c, mine: !c.flags.has(flagReadOnly)}
 		if c.uses != nil {
 			n.use = c.uses(e.path)

@@ -111,3 +111,36 @@ func unmake(path string, step message, states map[seal]bool) error {
 		return nil
 	}))
 }
+
+// emptyVolumes removes what has arrived in a runtime's volumes, unless another has written to it. The runtime keeps a
+// volume that another container names, even one that was refused its start.
+func (r *Receiver) emptyVolumes() (failed error) {
+	for _, path := range slices.Backward(sortedKeys(r.arrived)) {
+		a := r.arrived[path]
+		if !a.place.volume || a.rel == "" {
+			continue
+		}
+		failed = cmp.Or(failed, unlessDisplaced(a.at(func(s spot) error {
+			now, err := s.stat()
+			if was, ours := r.filled[now.id()]; err != nil || now.kind() != a.attrs.kind() || now.isRegular() && (!ours || was != stamp{} && was != stampOf(now)) {
+				return err
+			} else if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
+				return err
+			}
+			return nil
+		})))
+	}
+	return failed
+}
+
+// noteFilled comes before a volume's file is written, and again once it is finished.
+func (r *Receiver) noteFilled(in *incoming, final bool) error {
+	if !in.place.volume {
+		return nil
+	}
+	now, err := fstat(in.file)
+	if r.filled[now.id()] = (stamp{}); final {
+		r.filled[now.id()] = stampOf(now)
+	}
+	return err
+}

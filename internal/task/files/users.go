@@ -313,8 +313,8 @@ func (u *users) mounter(path string, region flags) string {
 	}
 	at := locate(u.table.of(s), path)
 	for m, who := range u.mounts {
-		// A runtime's own storage is seen by the machine's plugins too.
-		watches := m.watches || m.point != "" && region.has(flagPrivate) || u.arrival && m.common && !m.writes
+		// A runtime's own storage is seen by the machine's plugins too, and none of them owns a volume that is new.
+		watches := m.watches || (m.point != "" || u.arrival) && region.has(flagPrivate) || u.arrival && m.common && !m.writes
 		if (m.writes || !region.has(flagReadOnly)) && (m.within(at) || at.within(m.location) && !watches) {
 			return who
 		}

@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
 
@@ -73,6 +74,9 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	}
 	if err := errors.Join(criu.SweepGhosts(ghostNotes(ledgers)), files.Sweep(ledgers), files.Forget(ledgers)); err != nil {
 		m.logger.Error("cannot clear up the files of earlier moves", "err", err)
+	}
+	if err := transit.Agents.Add(dir); err != nil {
+		m.logger.Error("cannot tell perch-runc where files arrive", "err", err)
 	}
 	fresh := fmt.Sprint(files.LedgersLink(dir), ".", os.Getpid())
 	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, files.LedgersLink(dir)))

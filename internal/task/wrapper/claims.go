@@ -14,22 +14,16 @@ import (
 )
 
 // admitToFiles fails if a container would mount files that are still arriving, and that an abort would take away.
-func admitToFiles(notes transit.Notes, config *specs.Spec) error {
+func admitToFiles(agents transit.Registry, config *specs.Spec) error {
 	var mounts []files.Mount
 	for _, m := range config.Mounts {
 		if runc.IsBind(m) {
 			mounts = append(mounts, files.Mount{Source: m.Source, Dest: m.Destination, Writes: !runc.IsReadOnly(m)})
 		}
 	}
-	machines, _ := filepath.Glob(records.DefaultDir("*")) // the pattern is well formed
-	all, _ := notes.All()                                 // whose failure has been judged already
-	for _, n := range all {
-		if n.Awaited() && !slices.Contains(machines, n.Machine) {
-			machines = append(machines, n.Machine)
-		}
-	}
+	usual, _ := filepath.Glob(records.DefaultDir("*")) // an older agent registers none; the pattern is well formed
 	var err error
-	for _, machine := range machines {
+	for _, machine := range slices.Concat(usual, agents.All()) {
 		err = errors.Join(err, files.CheckMountsUnclaimed(machine, mounts))
 	}
 	return err

@@ -160,7 +160,7 @@ func (c call) create(r, known *Record) (err error) {
 		err = admitToNetwork(transit.Machine, r.Ref, config)
 	}
 	if err == nil && !r.Arrived {
-		err = admitToFiles(transit.Machine, config)
+		err = admitToFiles(transit.Agents, config)
 	}
 	if err != nil {
 		return err
