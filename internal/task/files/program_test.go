@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -269,5 +270,33 @@ func TestAHiddenFileIsFoundThroughAnotherRegion(t *testing.T) {
 func TestADirectoryThatIsAwayForAMomentStillHasAllBelowIt(t *testing.T) {
 	if r := (region{root: root{path: t.TempDir() + "/away"}}); !r.covers(r.path + "/sub") {
 		t.Error("its subdirectory would be a region of its own, and be sent without it")
+	}
+}
+
+func TestAStickyDirectoryThatTheProgramRenamedMovesWhole(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "")
+	p.run("mkdir -m 1777 draft; echo >draft/file; mv draft spool; touch -d 2020-01-01 spool")
+	want := picture(t, p.common+"/spool")
+	must(t, p.move("b"))
+	alike(t, want, picture(t, p.dir("b")+"/spool"))
+}
+
+func TestAnAncestorThatHasJustBecomeAFileIsNotSent(t *testing.T) {
+	top := fill(t, t.TempDir(), "file", "")
+	var stream bytes.Buffer
+	p := &pass{Sender: NewSender(Task{}), ctx: t.Context(), out: newEncoder(&stream), final: true}
+	mounts, unread := readMounts()
+	p.mounts = mounts
+	_, err := p.announce(&region{root: root{path: top}, given: top + "/file/sub", flags: flagProgram})
+	must(t, unread, err, p.out.flush())
+	sent, err := readAll(&stream)
+	must(t, err)
+	for _, m := range sent {
+		if m.op == opAncestor && !m.isDir() {
+			t.Error("the target would call this malformed:", m.path)
+		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 	brought     // on another machine, which may still have such a file
 	missed      // it was found gone, but the event that says so may still have been queued
 	removed     // by the program, which has put no other file there
+	placed      // it has made a directory there, or renamed one to there
 )
 
 func (u use) has(other use) bool { return u&other != 0 }
@@ -362,6 +363,9 @@ func (r *Recorder) take(event []byte, now time.Time) {
 	if mask&unix.FAN_CREATE != 0 {
 		u |= made
 	}
+	if named && mask&unix.FAN_ONDIR != 0 {
+		u |= placed
+	}
 	if mask&(unix.FAN_DELETE|unix.FAN_MOVED_FROM) != 0 {
 		u |= removed
 	}
@@ -394,7 +398,7 @@ func (r *Recorder) rename(f fileName, ours bool) {
 	case d.names[f.name].has(removed):
 		delete(d.names, f.name)
 	default:
-		d.names[f.name] &^= made
+		d.names[f.name] &^= made | placed
 	}
 }
 

@@ -322,7 +322,7 @@ func (p *pass) announce(r *region) (*channel, error) {
 		above = append(above, r.given)
 	}
 	for _, dir := range above {
-		if s, err := stat(dir); err == nil {
+		if s, err := stat(dir); err == nil && s.isDir() { // or it has just been replaced, as the next round will find
 			if s.xattrs, err = (pin{spot{path: dir}, dir}).xattrs(); unlessDisplaced(err) != nil {
 				return c, p.refuse(c, err)
 			}

@@ -100,7 +100,7 @@ func (h history) madeDirs() (own []string) {
 			if path := filepath.Join(dir, name); d.common && u.has(changed) && name != "." {
 				s, err := lstat(path)
 				renamed := err != nil && leadsToUsed[path] // since it was heard of
-				if (renamed || s.isDir()) && (u.has(made) && !isAnyones(path) || !h.dirs[path].common && !isCommon(path)) {
+				if (renamed || s.isDir()) && (u.has(made|placed) && !isAnyones(path) || !h.dirs[path].common && !isCommon(path)) {
 					own = append(own, path)
 				}
 			}
