@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/mapping/peering"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/wire"
 )
 
 // A change of peerings is answered once every host has it, or after peeringPatience.
@@ -65,14 +63,9 @@ func (s service) ListPeerings(ctx context.Context, _ *connect.Request[perchv1.Li
 }
 
 func peeringMessage(m *state.Machine, pair peering.Pair) *perchv1.Peering {
-	text := func(number wire.Tenant) string {
-		if name, known := m.TenantNamed(number); known {
-			return name.String()
-		}
-		return fmt.Sprintf("#%08x", uint32(number))
-	}
-	a, b := pair.Tenants()
-	return &perchv1.Peering{A: min(text(a), text(b)), B: max(text(a), text(b))}
+	first, second := pair.Tenants()
+	a, b := m.TenantText(first), m.TenantText(second)
+	return &perchv1.Peering{A: min(a, b), B: max(a, b)}
 }
 
 // parseTenant takes an empty text for the default tenant.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -30,25 +29,45 @@ func (m *Machine) peeringsInDoubt() bool {
 }
 
 // Unpeerings returns the operations that must follow a Reopen which is not amended, and what to tell the operator.
+// An operation needs both tenants' names, and hosts tell a restored store only their numbers.
 func (m *Machine) Unpeerings() (ops []*SetPeering, notice string) {
 	if !m.peeringsInDoubt() {
 		return nil, ""
 	}
-	return m.unpeerAll()
+	var ended, left []peering.Pair
+	for _, pair := range m.tenancy.peerings.Pairs {
+		first, second := pair.Tenants()
+		a, knowsA := m.TenantNamed(first)
+		b, knowsB := m.TenantNamed(second)
+		if knowsA && knowsB {
+			ops, ended = append(ops, &SetPeering{A: a, B: b}), append(ended, pair)
+		} else {
+			left = append(left, pair)
+		}
+	}
+	return ops, m.peeringsNotice(ended, left)
 }
 
-func (m *Machine) unpeerAll() (ops []*SetPeering, notice string) {
-	var names []string
-	for _, pair := range m.tenancy.peerings.Pairs {
-		a, b := pair.Tenants()
-		ops, names = append(ops, &SetPeering{A: m.tenants[a], B: m.tenants[b]}), append(names, fmt.Sprintf("%v with %v", m.tenants[a], m.tenants[b]))
+func (m *Machine) peeringsNotice(ended, left []peering.Pair) string {
+	var parts []string
+	tell := func(fate string, pairs []peering.Pair) {
+		var names []string
+		for _, pair := range pairs {
+			a, b := pair.Tenants()
+			names = append(names, m.TenantText(a)+" with "+m.TenantText(b))
+		}
+		if names != nil {
+			parts = append(parts, "no host remembers whether these peerings still stood, "+fate+": "+strings.Join(names, ", "))
+		}
 	}
-	return ops, "no host remembers whether these peerings still stood, so they are ended; make those that you want again with `perch tenant peer`: " + strings.Join(names, ", ")
+	tell("so they are ended; make those that you want again with `perch tenant peer`", ended)
+	tell("but they remain, since the store lacks a tenant's name; end those that you do not want with `perch tenant unpeer`", left)
+	return strings.Join(parts, "; and ")
 }
 
 // endPeerings ends them all, under a version that outranks any that a host may yet bring, and says which they were.
 func (m *Machine) endPeerings() (notice string) {
-	_, notice = m.unpeerAll()
+	notice = m.peeringsNotice(m.tenancy.peerings.Pairs, nil)
 	m.setPeerings(peering.Set{Version: m.change(feed.PeeringsChanged, 0, 0, 0).Version})
 	return notice
 }

@@ -65,6 +65,14 @@ func (m *Machine) TenantNamed(number wire.Tenant) (name addr.Tenant, known bool)
 	return name, known || number == 0
 }
 
+// TenantText shows a tenant to people: by its name, or by its number if that is all that is known.
+func (m *Machine) TenantText(number wire.Tenant) string {
+	if name, known := m.TenantNamed(number); known {
+		return name.String()
+	}
+	return fmt.Sprintf("#%08x", uint32(number))
+}
+
 // Peerings returns those that stand.
 func (m *Machine) Peerings() peering.Set { return m.tenancy.peerings }
 
