@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -177,7 +178,13 @@ func (c *Core) Downtime() time.Duration { return c.uptimes.downtime }
 
 func (c *Core) noteBuild(from addr.Locator, m *raftMessage) {
 	u := &c.uptimes
-	u.untold = slices.DeleteFunc(u.untold, func(at addr.Locator) bool { return at == from })
+	u.untold = slices.DeleteFunc(u.untold, func(at addr.Locator) bool {
+		// A follower learns of another's upgrade only by its uptime, which the leader passes on. A leader hears for itself.
+		return at == from || c.role == raft.StateFollower && slices.ContainsFunc(m.uptimes, func(told uptime) bool {
+			member, listed := c.roster.Find(told.id)
+			return listed && member.Address == at
+		})
+	})
 	if c.cfg.Uptime != nil && len(m.uptimes) == 0 {
 		u.untold = append(u.untold, from)
 	}
