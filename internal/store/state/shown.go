@@ -46,15 +46,17 @@ func (op *ShowCertificate) plan(m *Machine) (o Outcome, change func()) {
 	} else if err := m.Admits(op.Credential, op.Locator.AddrPort().Addr()); err != nil {
 		return Refusal(WrongState, "%v", err), nil
 	}
+	byToken := v.key != "" && !v.changedOver() && op.Stamp == v.latest()
 	switch {
 	case h.Member == op.Member:
 	case op.Member == "":
 		if m.membership.members[h.Member].changedOver() && !m.Reserved(h.Name) { // an unamended change-over took it along
 			change = func() { m.edit(h, func() { h.Member = "" }) }
 		}
-	case h.Member == "":
+	// A host that took a token stays listed as sharing, so that its revocation has a name which an older backup knows.
+	case h.Member == "" && (!byToken || op.Stamp == changeOverStamp):
 		change = func() { m.leaveShared(h, op.Credential) }
-	case v.key != "" && !v.changedOver() && op.Stamp == v.latest() && v.beside != ip:
+	case byToken && v.beside != ip:
 		v.beside = ip
 		change = func() { m.setMember(v) }
 	}

@@ -36,3 +36,20 @@ func TestAnAgentThatMissedAChangeOverEndsTheSharedCertificateAsItStarts(t *testi
 	}
 	w.must(shownBy(w.HostNamed("stopped"), Credential{}), Refused)
 }
+
+func TestABackupFromBeforeATokenLearnsOfThatMachinesRevocation(t *testing.T) {
+	lost := newWorld(t, 2)
+	w := lost.branch(0)
+	lost.amending, w.amending = true, true
+	lost.must(&Invite{Name: "other"}, Committed)
+	taken := Credential{"other", lost.Invited("other")}
+	lost.must(&Admit{Name: "other", Key: "k", Invited: taken.Stamp, From: locator(0)}, Committed)
+	lost.must(shownBy(lost.host(0), taken), Committed)
+	lost.must(&Revoke{Name: name(0), Seed: 1}, Committed)
+	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: lost.Keys().Recent}, Committed)
+	for _, c := range []Credential{{}, taken} {
+		if w.Admits(c, locator(0).AddrPort().Addr()) == nil {
+			t.Errorf("%+v still works there", c)
+		}
+	}
+}
