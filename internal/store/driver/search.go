@@ -90,8 +90,11 @@ func (l *leader) endInquests(now time.Time) {
 		return k.current() && (k.search.left > 0 || now.Sub(k.search.ended) < searchPatience)
 	}
 	l.inquests = slices.DeleteFunc(l.inquests, func(q *inquest) bool {
+		deposed, stale := l.m.Stale(q.cmd.Origin().Term)
 		switch h := q.answered(); {
 		case q.place == nil: // cancelled
+		case stale:
+			l.refuse(now, q.call, deposed)
 		case h != nil:
 			l.refuse(now, q.call, state.NotSilent(h))
 		case slices.ContainsFunc(q.links, sought):

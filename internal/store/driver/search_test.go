@@ -38,3 +38,18 @@ func TestNoHostLosesTasksForItsSilenceWhileAnotherReachesIt(t *testing.T) {
 		r.await(r.ask(&state.SwitchOff{Host: "h0", IfSilent: true}), want)
 	}
 }
+
+func TestADeposedSchedulerIsToldSoThoughItsHostAnswers(t *testing.T) {
+	r := newRig(t, 2, 2)
+	r.create(1, "h0")
+	old := r.do(&state.BeginTerm{Holder: "a"}).Term
+	r.do(&state.BeginTerm{Holder: "b"})
+	cmd, err := state.Origin{Term: old}.Command(state.KeyOf("late"), &state.SwitchOff{Host: "h0", IfSilent: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := r.again(cmd)
+	if r.await(a, state.Refused); a.Reason != state.StaleTerm {
+		t.Errorf("it is told %q", a.Detail)
+	}
+}
