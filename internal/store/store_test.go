@@ -76,7 +76,7 @@ func TestListingAndLimits(t *testing.T) {
 	// Half of them, unless a host was slow to answer and so was passed over.
 	inRack := slices.DeleteFunc(tasks, func(t client.Task) bool { return t.Host != "h2" && t.Host != "h3" })
 	mappings := collect(c.ListMappings(c.ctx, client.TaskFilter{Rack: "r1"}))
-	if !slices.EqualFunc(mappings, inRack, func(m addr.Mapping, t client.Task) bool { return m == t.Mapping }) {
+	if len(inRack) == 0 || !slices.EqualFunc(mappings, inRack, func(m addr.Mapping, t client.Task) bool { return m == t.Mapping }) {
 		t.Errorf("listed %d mappings of a rack with %d tasks", len(mappings), len(inRack))
 	}
 	check(t, c.Cordon(c.ctx, client.CordonRequest{Hosts: []string{"h3"}}))
