@@ -192,6 +192,30 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-names}
 spec: {policyName: perch-names, validationActions: [Deny]}
 ---
+# So would whoever sets a readiness gate there, since the controller keeps that record's gates as the pod's are.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-gates}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [pods/status]}
+  matchConditions:
+  - {name: empty, expression: "oldObject.metadata.?annotations[?'perch.example/runs-as'].hasValue()"}
+  - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
+  validations:
+  - expression: >-
+      oldObject.spec.?readinessGates.orValue([]).all(g,
+      object.status.?conditions.orValue([]).exists(c, c.type == g.conditionType && c.status == 'True') ==
+      oldObject.status.?conditions.orValue([]).exists(c, c.type == g.conditionType && c.status == 'True'))
+    reason: Forbidden
+    messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; change that pod'"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-gates}
+spec: {policyName: perch-gates, validationActions: [Deny]}
+---
 # Between two hops the controller puts back an owner that the pod loses, since the garbage collector also removes one that has gone.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
