@@ -68,7 +68,8 @@ func TestATaskFromCreationToDeletion(t *testing.T) {
 func TestListingAndLimits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4)
-	c.create(store.MaxPage+2000, "")
+	c.create(1, "h2")
+	c.create(store.MaxPage+1999, "")
 	tasks := collect(c.ListTasks(c.ctx, client.TaskFilter{}))
 	if len(tasks) != store.MaxPage+2000 {
 		t.Errorf("listed %d tasks", len(tasks))
