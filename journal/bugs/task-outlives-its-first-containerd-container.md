@@ -14,4 +14,4 @@ A dump gives runc a copy of its state, in which the namespace is named by the co
 
 **Cost.** One small file for each container, before the freeze.
 
-**What the fix broke.** It first copied runc's state for every dump, and so aborted the moves of hosts whose `runc` is a script that adds `--root`. CI's `criu-move-shrinks-the-syn-backlog` showed that. Only a container that joined by `/proc` gets the copy now.
+**What the fix broke.** It first copied runc's state for every dump, and so aborted the moves of hosts whose `runc` is a script that adds `--root`. CI's `criu-move-shrinks-the-syn-backlog` showed that. A first mend kept the copy for every container that had joined by `/proc`, and ten tests of `perch run` still failed. Only one whose path no longer leads to its network gets it now.

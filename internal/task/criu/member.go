@@ -132,7 +132,7 @@ func (m *member) dumpOptions(ctx context.Context, t mover.Task, images Images) (
 	if err := writeShim(images.WorkDir()); err != nil {
 		return nil, err
 	}
-	runtime, err := m.runtime.ForDump(m.ID, m.Config, filepath.Join(images.WorkDir(), "runc"))
+	runtime, err := m.runtime.ForDump(m.ID, m.root, m.Config, filepath.Join(images.WorkDir(), "runc"))
 	if err != nil {
 		return nil, err
 	}

@@ -41,11 +41,17 @@ func (r Runtime) ReadState(id string) (*State, error) {
 	return s, cmp.Or(json.Unmarshal(text, s), decoder.Decode(&s.all))
 }
 
-// ForDump returns the runtime that is to dump a container. One that joined its network by another's process, which may
-// have ended since, gets a copy of its state below root that names its own.
-func (r Runtime) ForDump(id string, spec *specs.Spec, root string) (Runtime, error) {
-	if joined := Namespace(spec, specs.NetworkNamespace); joined == nil || !strings.HasPrefix(joined.Path, "/proc/") {
+// ForDump returns the runtime that is to dump a container, whose first process is pid. If it joined its network by a
+// process that has since ended, it gets a copy of its state below root that names its own.
+func (r Runtime) ForDump(id string, pid int, spec *specs.Spec, root string) (Runtime, error) {
+	own := fmt.Sprintf("/proc/%d/ns/net", pid)
+	joined := Namespace(spec, specs.NetworkNamespace)
+	if joined == nil || !strings.HasPrefix(joined.Path, "/proc/") {
 		return r, nil
+	}
+	has, err := os.Readlink(own)
+	if named, _ := os.Readlink(joined.Path); err != nil || named == has {
+		return r, err
 	}
 	s, err := r.ReadState(id)
 	if err != nil {
@@ -55,7 +61,7 @@ func (r Runtime) ForDump(id string, spec *specs.Spec, root string) (Runtime, err
 	namespaces, _ := config["namespaces"].([]any)
 	for _, entry := range namespaces {
 		if n, _ := entry.(map[string]any); n["type"] == "NEWNET" {
-			n["path"] = fmt.Sprintf("/proc/%d/ns/net", s.Pid)
+			n["path"] = own
 		}
 	}
 	return s.SaveIn(root)
