@@ -51,6 +51,28 @@ bugs:
       If a clone of a machine first registers while the original is paused or cut off for 5 s, the original is switched off and its tasks are lost. Give a clone its own name before it starts.
     tests:
       - {package: internal/store/driver, name: TestACloneTakesNoTaskFromAPausedMachine}
+  - name: recovery-deletes-what-looks-unfinished
+    kind: lost data
+    text: >-
+      If a target loses power in mid-move, its recovery can delete what another wrote to the file that was then arriving, and another's new empty file or directory beside it. Keep other jobs out of a task's directories.
+    tests:
+      - {package: internal/task/files, name: TestARecoverySparesWhatLooksUnfinished}
+  - name: move-misses-a-late-writer
+    kind: lost data
+    text: >-
+      A move is not refused for a process of the host that opens a task's file in the last seconds before the commit. On the source, its later writes reach only the stale copy. Stop such jobs first.
+    tests:
+      - {package: internal/task/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
+  - name: orphaning-just-after-installing-kills-a-pod
+    kind: lost data
+    text: >-
+      Within 30 s of installing Perch in Kubernetes, deleting a StatefulSet with `--cascade=orphan` kills a pod of it that is between two hops. Wait that long before the first drain.
+    scripts: [orphaning-just-after-installing-kills-a-pod]
+  - name: owner-added-by-name-between-hops-is-dropped
+    kind: lost data
+    text: >-
+      An owner that a pod is given under its own name between two hops is dropped, so the pod is deleted with its earlier owners. Give it to `NAME-moving-…`.
+    scripts: [owner-added-by-name-between-hops-is-dropped]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -131,6 +153,12 @@ bugs:
     text: >-
       Where `runc` is a script that adds `--root` to runc 1.1, an exec in a moved container has the machine's monotonic clocks. Have the runtime pass `--root`, or use runc 1.4.
     scripts: [exec-under-a-hidden-root-has-another-clock]
+  - name: crash-leaves-half-a-volume-that-another-names
+    kind: wrong answer
+    text: >-
+      If a target crashes while a Podman volume arrives, and a container has been created there meanwhile with that volume's name, the half-copied files stay. Remove that container and the volume.
+    tests:
+      - {package: internal/task/files, name: TestARecoveryEmptiesAVolume}
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -148,6 +176,11 @@ bugs:
     tests:
       - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
       - {package: internal/task/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
+  - name: restarted-services-forgets-a-udp-sockets-dead-backend
+    kind: crash or hang
+    text: >-
+      If `perch-services` restarts while a UDP Service has no backend, connected sockets stay with the dead one. Connect them again.
+    scripts: [restarted-services-forgets-a-udp-sockets-dead-backend]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -177,6 +210,21 @@ bugs:
       If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
+  - name: reopen-leaves-a-nameless-peering
+    kind: hole
+    text: >-
+      At cluster version 0.5, `perch store reopen` cannot end a peering with a tenant whose name an earlier restore lost, so one that had ended comes back. The command lists it. End it with `perch tenant unpeer`.
+    scripts: [reopen-ends-the-wrong-peering]
+  - name: restoring-twice-revives-an-ended-peering
+    kind: hole
+    text: >-
+      A peering ends after the backup, every host reboots, and the backup is restored twice before `perch store reopen`. Those tenants are peered again. Check the peerings after a restore.
+    scripts: [restoring-twice-revives-an-ended-peering]
+  - name: restore-readmits-a-revoked-machine-that-rejoined
+    kind: hole
+    text: >-
+      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
+    scripts: [restore-readmits-a-revoked-machine-that-rejoined]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -248,7 +296,8 @@ bugs:
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
-      If the replicas' machines reboot during a drain, at most 30 s of their time down come off its deadline, so it is late. Set the deadline again.
+      If the replicas' machines reboot during a drain, or the replicas restart after a long time with no leader, as little as 30 s of the outage comes off its deadline, so it is late. Set the deadline again.
+    scripts: [deadline-misses-an-outage-that-a-restart-ends]
     tests:
       - {package: internal/store/driver, name: TestADeadlineCountsAllOfALongOutage}
   - name: given-up-host-is-never-fenced
@@ -327,6 +376,37 @@ bugs:
     text: >-
       A program with SQLite linked statically that calls `stat` on its open database, and then only computes, can be refused a live move until it leaves that function.
     scripts: [computing-program-with-static-sqlite-never-moves]
+  - name: cold-move-empties-a-containers-tmpfs
+    kind: other promise
+    text: >-
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does, even if it aborts after the stop. Keep such files in a volume.
+    scripts:
+      - cold-move-empties-a-containers-tmpfs
+      - aborted-cold-move-empties-a-tmpfs
+      - cold-move-to-a-host-of-0-5-empties-a-tmpfs
+      - cold-move-to-0-5-drops-what-the-stop-saves
+      - cold-move-needs-a-tmpfs-twice-on-the-target
+      - cold-move-overfills-a-tmpfs-with-its-images-files
+  - name: tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit
+    kind: other promise
+    text: >-
+      A live move can abort if a container near its memory limit empties one tmpfs file and fills another meanwhile. Try again, or raise the limit.
+    scripts: [tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit]
+  - name: pod-that-recovers-after-its-move-stays-unready
+    kind: other promise
+    text: >-
+      An unready pod that recovers just as it arrives stays out of its Services for as long as its readiness probe can take to fail, which is 41 s by default.
+    scripts: [pod-that-recovers-after-its-move-stays-unready]
+  - name: label-policy-keeps-an-old-record-in-its-budget
+    kind: other promise
+    text: >-
+      If an admission rule demands the label that a disruption budget selects, the budget allows no disruption for a minute after one of its pods has moved.
+    scripts: [label-policy-keeps-an-old-record-in-its-budget]
+  - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
+    kind: other promise
+    text: >-
+      A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
+    scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
