@@ -107,16 +107,39 @@ func awaitedByRemover(info containers.Container) (bool, error) {
 
 // runsAndRemoves reads `ctr run FLAG... IMAGE ID COMMAND...`.
 func runsAndRemoves(args []string, info containers.Container) bool {
-	removes := func(arg string) bool { return slices.Contains([]string{"--rm", "-rm", "--rm=true", "-rm=true"}, arg) }
-	if info.Image == "" { // with --rootfs or --config, nothing marks where the flags end
-		at := slices.IndexFunc(args, removes)
-		return at >= 0 && slices.Contains(args[at:], info.ID) && slices.ContainsFunc(args, replacesImage)
+	if info.Image == "" {
+		return runsBareAndRemoves(args[slices.Index(args, "run")+1:], info.ID)
 	}
 	at := slices.Index(args, info.Image)
 	return at >= 0 && slices.Index(args[at+1:], info.ID) == 0 && slices.ContainsFunc(args[:at], removes)
 }
 
-func replacesImage(arg string) bool {
-	flag, _, _ := strings.Cut(arg, "=")
-	return slices.Contains([]string{"--rootfs", "-rootfs", "--config", "-config", "--c", "-c"}, flag)
+// runsBareAndRemoves reads `FLAG... ROOT ID COMMAND...` with --rootfs, and `FLAG... ID` with --config.
+func runsBareAndRemoves(args []string, id string) bool {
+	end := 0 // of the flags, but for the last one's value. None takes two.
+	for end+1 < len(args) && (strings.HasPrefix(args[end], "-") || strings.HasPrefix(args[end+1], "-")) {
+		end++
+	}
+	flags, rest := args[:end], args[end:]
+	switch {
+	case !slices.ContainsFunc(flags, removes):
+		return false
+	case hasFlag(flags, "config", "c"):
+		return rest[len(rest)-1] == id
+	case !hasFlag(flags, "rootfs"):
+		return false
+	}
+	at := slices.Index(rest[1:], id)
+	return at == 0 || at == 1 && !hasFlag(flags[end-1:], "rm", "rootfs") // any other may have taken a value
+}
+
+func removes(arg string) bool {
+	return slices.Contains([]string{"--rm", "-rm", "--rm=true", "-rm=true"}, arg)
+}
+
+func hasFlag(args []string, names ...string) bool {
+	return slices.ContainsFunc(args, func(arg string) bool {
+		flag, _, _ := strings.Cut(arg, "=")
+		return strings.HasPrefix(flag, "-") && slices.Contains(names, strings.TrimLeft(flag, "-"))
+	})
 }

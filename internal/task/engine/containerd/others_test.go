@@ -24,11 +24,16 @@ func TestOnlyTheCtrThatRunsAContainerRemovesIt(t *testing.T) {
 
 func TestCtrRemovesAContainerThatHasNoImage(t *testing.T) {
 	for line, want := range map[string]bool{
-		"ctr run --rm --rootfs /root db sleep 9":     true,
-		"ctr run --config=spec.json --rm db":         true,
-		"ctr run --hostname db --rm -c spec.json db": true,
-		"ctr run --rootfs /root db prog --rm":        false,
-		"ctr run --rm box client --host db":          false,
+		"ctr run --rm --rootfs /root db sleep 9":      true,
+		"ctr run --config=spec.json --rm db":          true,
+		"ctr run --hostname db --rm -c spec.json db":  true,
+		"ctr run --rootfs --rm --env A=b /root db":    true,
+		"ctr -n ns run --rm --rootfs db db sh -c job": true,
+		"ctr run --rm --rootfs /root client db":       false,
+		"ctr run --rm --rootfs /root client ping db":  false,
+		"ctr run --rm box client sh -c job db":        false,
+		"ctr run --rootfs /root db prog --rm":         false,
+		"ctr run --rm box client --host db":           false,
 	} {
 		if got := runsAndRemoves(strings.Fields(line), containers.Container{ID: "db"}); got != want {
 			t.Errorf("%s: %v", line, got)
