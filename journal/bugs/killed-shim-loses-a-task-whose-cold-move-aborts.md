@@ -1,0 +1,11 @@
+# An aborted cold move cannot restart a container whose shim was killed
+
+**Found by** an independent test of the latest fixes. 0.5 has it too.
+
+**How it showed.** A detached container's shim dies during a cold move's copy, and the move aborts. Each start then fails, since containerd's bundle in `/run` exists. The container's files stay.
+
+**Cause.** Inferred, not shown: the wrapper holds up the `runc delete` of containerd's clean-up past its 5 s limit, so the bundle stays. `start` lacks the raw task delete that `deleteAll` has for such a leftover.
+
+**Still open.** No fix was tried.
+
+**Tests.** `killed-shim-loses-a-task-whose-cold-move-aborts` is expected to fail.
