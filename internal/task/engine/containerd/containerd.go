@@ -32,6 +32,8 @@ const (
 	killPatience = time.Minute
 	// clientPatience is how long a client may take to clear up after its container's exit.
 	clientPatience, clientPoll = 5 * time.Second, 50 * time.Millisecond
+	// clientGrace is how long one may take to begin.
+	clientGrace = 100 * time.Millisecond
 	// restartLabel has containerd start a container by itself. While one arrives, or is stopped for a move, it goes by heldRestartLabel.
 	restartLabel, heldRestartLabel = "containerd.io/restart.status", "perch.example/restart.status"
 )
@@ -242,6 +244,13 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 	if err := each(ctx, n, func(c client.Container, _ map[string]string) error { return checkRuns(ctx, c) }); err != nil {
 		return err
 	}
+	if err := stopAll(ctx, n); err != nil {
+		return err
+	}
+	return ifSheltered(ctx, n, shelter.returnUnclaimed)
+}
+
+func stopAll(ctx context.Context, n *transit.Note) error {
 	return each(ctx, n, func(c client.Container, labels map[string]string) error {
 		task, err := c.Task(ctx, nil)
 		if err != nil {

@@ -23,9 +23,10 @@ import (
 )
 
 // A client may delete a container as soon as it exits, and nothing in containerd tells which will.
-// So before a cold move's stop, each record is copied to a file. The wrapper holds such a client up while the move lasts.
-// Before an abort lets it go on, the snapshot passes to a lease. It then deletes only a record, which the abort makes again.
-// That is left so late since neither the owner nor an agent of 0.5 can start a container whose record names no snapshot.
+// So before a cold move's stop, each record is copied to a file, and its snapshot passes to a lease. Such a client
+// then deletes only a record that names no snapshot, which an abort makes again.
+// Neither the owner nor an agent of 0.5 can start such a record. So if no client turns up at the exit, the snapshots go back
+// for the copy. The wrapper holds up any that comes later, and an abort leases them again before it lets that go on.
 
 // A shelter has those copies, by id. It is nil if the containers are as their owner made them.
 type shelter map[string]sheltered
@@ -61,7 +62,7 @@ func (s shelter) save(n *transit.Note) error {
 	return cmp.Or(os.Rename(file.Name(), shelterPath(n)), vfs.Dir(transit.Machine.Disk).Sync())
 }
 
-// takeShelter copies the records, and keeps containerd from restarting what the move stops.
+// takeShelter copies the records, leases their snapshots, and keeps containerd from restarting what the move stops.
 func takeShelter(ctx context.Context, c *client.Client, n *transit.Note) error {
 	s := shelter{}
 	for _, noted := range n.Containers {
@@ -80,7 +81,28 @@ func takeShelter(ctx context.Context, c *client.Client, n *transit.Note) error {
 			return err
 		}
 	}
-	return nil
+	return s.lease(ctx, c, n)
+}
+
+// returnUnclaimed gives stopped containers their snapshots back, unless a client begins to clear up after one.
+// The wrapper's hold on that client would last only as long as the shim.
+func (s shelter) returnUnclaimed(ctx context.Context, c *client.Client, n *transit.Note) error {
+	claimed := func(noted transit.Container) bool {
+		r, err := wrapper.Find(noted.Ref)
+		return err != nil || r.Deleting()
+	}
+	if !wait.For(ctx, clientGrace) || slices.ContainsFunc(n.Containers, claimed) {
+		return nil
+	}
+	// A call that was cancelled could still take effect, after the abort had undone it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
+	defer cancel()
+	for id, one := range s {
+		if err := setSnapshot(ctx, c, id, one.Snapshot); err != nil {
+			return err
+		}
+	}
+	return ignoreMissing(c.LeasesService().Delete(ctx, leases.Lease{ID: n.Token}))
 }
 
 // GuardSnapshots puts those of a cold move out of the reach of the clients that its end lets go on. Unless the
