@@ -22,10 +22,13 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 | The second fixes to streams and sockets | 8fec192a | 8, of which 7 are regressions | Paused streams through 412 committed and 115 aborted moves |
 | The second fixes to files and room | 8fec192a | 10, of which 5 are regressions | Ten power cuts; three JVMs on one host |
 | The second fixes to runtimes, and moves between releases | 8fec192a | 9, of which 7 are regressions | Pods with each kind of volume; terminals; aborts with a killed agent or containerd |
+| The second fixes to pods | d6fcbea4 | 8, of which 5 are regressions | HTTP and sidecars' probes through a long freeze |
+| The mends of the store | 61533950 | 8, of which 5 are regressions | |
+| The mends of moves | a0d41f3c | 8, of which 5 are regressions | 13 uses of SQLite through three moves each; most faults in Podman's cold moves |
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
-**Not yet tested independently:** the mends of the second fixes; a killed dump; custom movers; going back after an upgrade's finish.
+**Not yet tested independently:** the last mends of the store, containerd and pods; old SQLite, and the check of goroutines; the locks of a program of 0.5; a killed dump; custom movers; going back after an upgrade's finish.
 The record has not been checked against most promises of monitoring, the command line, runtimes and Kubernetes, nor through an upgrade from 0.4.
 
 **Changed tests.** The testers read each test that the first fixes had changed. Three were weaker while they could not move [an open SQLite database](bugs/sqlite-does-not-know-its-copy.md), and now do so again.

@@ -20,7 +20,7 @@ A review of 0.5's records named eighteen tests that failed by chance, or asked l
 | Check | Why |
 |---|---|
 | An inconclusive audit passes | Only lateness can be doubted. `TestEachCheckCanFail` now judges each lost, repeated, damaged and misdelivered message again with the whole run starved, and each is still broken. |
-| The audit calls an overload broken | That is right: the stalls are the product's. The judge stays, and CI gives each audit eight cores. |
+| The audit calls an overload broken | That is right: the stalls are the product's. The judge stays, and CI gives each audit cores of its own. |
 | Rehearsals get new keys | The manual's rehearsal does. The old trigger is `rehearsal-with-the-fleets-keys`, which failed in 0.5 and now holds. |
 | Cordons after a restore | The old scripts expected the routers to bring a cordon back. They now do so through their continuous backup, which the scripts restore. Where the routers are lost too, no task is placed until the operator reopens the store, and that is checked. |
 | A missed host's task may be `unknown` | The store has not heard from the host, so that is the true answer. `lost` and "not found" still fail. |

@@ -141,7 +141,7 @@ bugs:
   - name: move-to-a-host-of-0-5-drops-small-state
     kind: wrong answer
     text: >-
-      In mid-upgrade, a move to a host of 0.5 still drops small state, such as a core dump filter, `chattr` flags, address labels, and what a container first writes to an empty tmpfs during its cold move. Drain to upgraded hosts.
+      In mid-upgrade, a move to a host of 0.5 still drops small state, such as a core dump filter, `chattr` flags and address labels. Drain to upgraded hosts.
     scripts: [move-to-a-host-of-0-5-drops-small-state]
   - name: move-gives-a-port-to-a-first-ipv4-socket
     kind: wrong answer
@@ -306,11 +306,6 @@ bugs:
       A host that was wrongly stated off runs its old copies on if it has missed over 16 datagram keys. Reboot such a machine before it returns.
     tests:
       - {package: internal/node/grant, name: TestAHostThatMissedManyKeysCanStillBeFenced}
-  - name: aborted-cold-move-empties-a-tmpfs
-    kind: other promise
-    text: >-
-      If a cold move aborts after the stop, a container of Podman or containerd starts again with empty tmpfs mounts and a new `/etc/hosts`, as after any restart.
-    scripts: [aborted-cold-move-empties-a-tmpfs]
   - name: dump-fills-the-first-hole-of-a-tmpfs-file
     kind: other promise
     text: >-
@@ -407,6 +402,11 @@ bugs:
     text: >-
       A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
     scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
+  - name: seal-leaves-no-room-for-a-files-attributes
+    kind: other promise
+    text: >-
+      A file whose extended attributes fill nearly all that its file system allows aborts its task's move, with "no space left on device". Remove one of them.
+    scripts: [seal-leaves-no-room-for-a-files-attributes]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
