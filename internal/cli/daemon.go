@@ -45,6 +45,8 @@ type nodeRole struct {
 	// check looks for what else would keep start from succeeding on this machine.
 	check func(node) error
 	start func(context.Context, node) (daemon, error)
+	// stopped follows an orderly stop. It may be nil.
+	stopped func()
 }
 
 // asDaemon makes cmd a command that runs a node until it is interrupted or fails.
@@ -130,6 +132,9 @@ func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 		n.logger.Info("stopping")
 		if replica, ok := d.(interface{ HandOver(context.Context) }); ok {
 			replica.HandOver(context.WithoutCancel(ctx))
+		}
+		if role.stopped != nil {
+			defer role.stopped()
 		}
 		return d.Close()
 	case <-d.Done():

@@ -137,5 +137,5 @@ func (a *app) gatewayCommand() *cobra.Command {
 		}
 		return host.Start(ctx, cfg)
 	}
-	return a.asDaemon(cmd, nodeRole{configure, check, start})
+	return a.asDaemon(cmd, nodeRole{configure, check, start, nil})
 }

@@ -20,6 +20,7 @@ import (
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/engine"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/wire"
@@ -59,7 +60,7 @@ func (a *app) storeCommand() *cobra.Command {
 		heap.Govern()
 		return store.Start(ctx, cfg)
 	}
-	return a.asDaemon(cmd, nodeRole{configure, check, start})
+	return a.asDaemon(cmd, nodeRole{configure, check, start, nil})
 }
 
 func (a *app) storeInitCommand() *cobra.Command {
@@ -165,7 +166,7 @@ func (a *app) routerCommand() *cobra.Command {
 		heap.Govern()
 		return router.Start(ctx, cfg)
 	}
-	return a.asDaemon(cmd, nodeRole{configure, check, start})
+	return a.asDaemon(cmd, nodeRole{configure, check, start, nil})
 }
 
 func (a *app) routerRemoveCommand() *cobra.Command {
@@ -289,5 +290,10 @@ func (a *app) hostCommand() *cobra.Command {
 		}
 		return agent, err
 	}
-	return a.asDaemon(cmd, nodeRole{configure, check, start})
+	stopped := func() {
+		if engines, ok := namespaces.Mover.(*engine.Mover); ok {
+			engines.Close()
+		}
+	}
+	return a.asDaemon(cmd, nodeRole{configure, check, start, stopped})
 }

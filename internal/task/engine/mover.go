@@ -68,6 +68,25 @@ func NewMover(cfg Config) *Mover {
 	return m
 }
 
+// Close leaves the containers of unfinished cold moves fit to be started by an agent of any release.
+func (m *Mover) Close() {
+	all, err := m.ownNotes()
+	for _, n := range all {
+		if n.Stage != transit.Leaving || !n.Moving() || n.Engine() != transit.Containerd {
+			continue
+		}
+		turn, failed := m.tryTurn(n.Task)
+		if turn != nil { // or else they may still be stopping
+			failed = containerd.ReturnUnclaimed(context.Background(), n)
+			turn.end()
+		}
+		err = errors.Join(err, failed)
+	}
+	if err != nil {
+		m.Logger.Warn("cannot give stopped containers their snapshots back", "err", err)
+	}
+}
+
 // StepsRunInParallel implements netguest.Parallel.
 func (*Mover) StepsRunInParallel() {}
 

@@ -244,13 +244,6 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 	if err := each(ctx, n, func(c client.Container, _ map[string]string) error { return checkRuns(ctx, c) }); err != nil {
 		return err
 	}
-	if err := stopAll(ctx, n); err != nil {
-		return err
-	}
-	return ifSheltered(ctx, n, shelter.returnUnclaimed)
-}
-
-func stopAll(ctx context.Context, n *transit.Note) error {
 	return each(ctx, n, func(c client.Container, labels map[string]string) error {
 		task, err := c.Task(ctx, nil)
 		if err != nil {

@@ -25,8 +25,8 @@ import (
 // A client may delete a container as soon as it exits, and nothing in containerd tells which will.
 // So before a cold move's stop, each record is copied to a file, and its snapshot passes to a lease. Such a client
 // then deletes only a record that names no snapshot, which an abort makes again.
-// Neither the owner nor an agent of 0.5 can start such a record. So if no client turns up at the exit, the snapshots go back
-// for the copy. The wrapper holds up any that comes later, and an abort leases them again before it lets that go on.
+// Neither the owner nor an agent of 0.5 can start such a record. So an agent that exits in mid-move gives the snapshots
+// back. The wrapper holds up any client that comes later, and the abort leases them again before it lets that go on.
 
 // A shelter has those copies, by id. It is nil if the containers are as their owner made them.
 type shelter map[string]sheltered
@@ -84,8 +84,14 @@ func takeShelter(ctx context.Context, c *client.Client, n *transit.Note) error {
 	return s.lease(ctx, c, n)
 }
 
-// returnUnclaimed gives stopped containers their snapshots back, unless a client begins to clear up after one.
+// ReturnUnclaimed gives stopped containers their snapshots back, unless a client begins to clear up after one.
 // The wrapper's hold on that client would last only as long as the shim.
+func ReturnUnclaimed(ctx context.Context, n *transit.Note) error {
+	ctx, cancel := context.WithTimeout(ctx, clientPatience)
+	defer cancel()
+	return ifSheltered(ctx, n, shelter.returnUnclaimed)
+}
+
 func (s shelter) returnUnclaimed(ctx context.Context, c *client.Client, n *transit.Note) error {
 	claimed := func(noted transit.Container) bool {
 		r, err := wrapper.Find(noted.Ref)
@@ -94,9 +100,6 @@ func (s shelter) returnUnclaimed(ctx context.Context, c *client.Client, n *trans
 	if !wait.For(ctx, clientGrace) || slices.ContainsFunc(n.Containers, claimed) {
 		return nil
 	}
-	// A call that was cancelled could still take effect, after the abort had undone it.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
-	defer cancel()
 	for id, one := range s {
 		if err := setSnapshot(ctx, c, id, one.Snapshot); err != nil {
 			return err
