@@ -354,7 +354,7 @@ bugs:
   - name: going-back-in-a-cold-abort-hides-a-containers-files
     kind: other promise
     text: >-
-      An agent dies while it restarts a containerd container after an aborted cold move, and goes back to 0.5. The task is lost, and the container cannot start. Its files are kept, and return when the agent is upgraded. Let cold moves end before going back.
+      An agent dies during a containerd container's cold move, or exits while that is stopping, restarting or being deleted, and goes back to 0.5. The task is lost, and the container cannot start. Its files are kept, and return when the agent is upgraded. Let cold moves end before going back.
     scripts: [going-back-in-a-cold-abort-hides-a-containers-files]
   - name: podman-late-dependant-keeps-the-sources-copy
     kind: other promise
@@ -407,6 +407,21 @@ bugs:
     text: >-
       A file whose extended attributes fill nearly all that its file system allows aborts its task's move, with "no space left on device". Remove one of them.
     scripts: [seal-leaves-no-room-for-a-files-attributes]
+  - name: agent-killed-in-a-cold-moves-stop-ends-the-container
+    kind: other promise
+    text: >-
+      The source's agent is killed and restarted while a container is stopping for a cold move. The move aborts, and nothing starts the container again. Under containerd its task is still listed as running; under Podman the task is deleted.
+    scripts: [agent-killed-in-a-cold-moves-stop-ends-the-container]
+  - name: killed-shim-loses-a-task-whose-cold-move-aborts
+    kind: other promise
+    text: >-
+      A containerd container's shim dies during a cold move, which then aborts. The container cannot start again, and its task is lost. Its files are kept.
+    scripts: [killed-shim-loses-a-task-whose-cold-move-aborts]
+  - name: containerd-cannot-restart-in-a-cold-move
+    kind: other promise
+    text: >-
+      A containerd that is restarted on the source of a cold move answers nobody for 10 s, and the move often aborts. Let cold moves end before restarting it.
+    scripts: [containerd-cannot-restart-in-a-cold-move]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
