@@ -139,3 +139,7 @@ Every move then aborted, since no target answered within 500 ms. That is the ope
 ## Random files in an image's directory
 
 `holds-random-files-and-memory` once found another time on a directory of a container's image. With seed 3 the same happens with no move at all, so its account of an overlay is wrong there. That one comparison is left out.
+
+## A long freeze, again
+
+`TestField01ConnectionsResumeAfterLongFreezes` failed once more, and [the product was at fault](bugs/restored-socket-measures-the-freeze.md).

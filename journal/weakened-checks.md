@@ -13,6 +13,7 @@ A review of 0.5's records named eighteen tests that failed by chance, or asked l
 | Scripts of fixed bugs | Half were in no list. | `guards.txt` adds the quick ones. The rest are played by hand; see below. |
 | `routers-away-stalls-open-streams` | It needs 28 cores, and was given four. | The runner gives a script the cores that its header asks for. |
 | A deadline on a slow link | The script had been changed to avoid its failure. | [The product was fixed](bugs/deadline-assumed-a-fast-link.md), and has `deadline-allows-for-a-slow-link`. |
+| The test of long freezes | It could meet a socket that crawls. | It did so in CI, and [one more cause is fixed](bugs/restored-socket-measures-the-freeze.md). |
 | A paused stream in the checker | It called the last messages before an error stray, though the manual promises them. | They pass only if the error comes before the task's next tick. |
 
 ## As strict as before
@@ -33,7 +34,7 @@ A review of 0.5's records named eighteen tests that failed by chance, or asked l
 | DNS in the audit | It accepts a deleted task's address from a router that is cut off. That is the open bug `cut-off-router-names-a-deleted-task`, whose script has no such excuse. A refused handover gives no wrong name, so that pass is sound. |
 | The default user | `TestAProgramIsNobodyUnlessItsUserIsNamed` runs it. Moving it live needs `CAP_SYS_RESOURCE`, which the test machines lack. |
 | Common set-ups | The test machine has cgroup v1, no running systemd and no SELinux. The manual says that these have not been run. The pods' soak has still not reached its checks for leaks. |
-| A long freeze, and a CNI ADD, on crowded cores | Both failed only while other work held their cores. Neither has failed in CI, and their limits stay. |
+| A CNI ADD on crowded cores | It failed only while other work held its cores, and never in CI. Its limit stays. |
 
 ## What playing every script found
 

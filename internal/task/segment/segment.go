@@ -146,6 +146,17 @@ func (s Segment) Echo() (clock uint32, ok bool) {
 	return 0, false
 }
 
+// ClearEcho makes that zero, which the receiver takes for none, in place. The unused urgent pointer keeps the packet's sum.
+func (s Segment) ClearEcho() {
+	at, urgent := s.timestampsAt(), s.Packet[s.at+18:]
+	if at == 0 || at%2 != 0 || s.Has(URG) {
+		return
+	}
+	sum := uint32(be.Uint16(urgent)) + uint32(be.Uint16(s.Packet[at+6:])) + uint32(be.Uint16(s.Packet[at+8:]))
+	be.PutUint16(urgent, uint16(sum%0xffff))
+	clear(s.Packet[at+6 : at+10])
+}
+
 // RaiseTimestamp makes the sender's clock at least the given one, in place, and seals the segment if it was not.
 func (s Segment) RaiseTimestamp(clock uint32) {
 	if old, ok := s.Timestamp(); ok && Before(old, clock) {

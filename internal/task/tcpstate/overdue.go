@@ -77,6 +77,7 @@ func (w *Watch) Late(held iter.Seq[[]byte]) {
 	for f, o := range all {
 		put(&w.overdue, f, o)
 	}
+	w.lateAt = time.Now()
 	time.AfterFunc(keepAfter, func() {
 		w.mu.Lock()
 		defer w.unlock()
@@ -106,6 +107,17 @@ func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
 	}
 	s.HideTimestamps()
 	return s.Bare() || s.Seq() == o.head && clock == o.repeat
+}
+
+// staleEchoes is how long after a long freeze a peer may still echo a clock from before its end.
+const staleEchoes = time.Second
+
+// clearEcho keeps a socket from taking the freeze for a round trip, when what it resends is acknowledged. A restored one
+// has no other, so BBR would pace it by that and sleep for seconds.
+func (w *Watch) clearEcho(f flow, s segment.Segment) {
+	if u := w.kept[f]; u != nil && !u.segments[0].Has(segment.SYN) && time.Since(w.lateAt) < staleEchoes {
+		s.ClearEcho()
+	}
 }
 
 // After an abort the socket is the old one. It still echoes a clock from before the freeze, and has acknowledgements

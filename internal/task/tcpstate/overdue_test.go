@@ -2,8 +2,10 @@ package tcpstate
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -181,4 +183,22 @@ func TestASocketMeasuresNoRoundTripAcrossItsAgentsStall(t *testing.T) {
 			t.Fatalf("%d bytes arrived", got)
 		}
 	}
+}
+
+func TestNoEchoFromBeforeALongFreezeReachesASocketThatResends(t *testing.T) {
+	const self, peer, old = addr.ID(1), addr.ID(2), 0xfedc_ba98
+	synctest.Test(t, func(t *testing.T) {
+		f, w := flow{peer.Addr(), 7, 1000}, NewWatch(self)
+		sent := segment.Header{From: netip.AddrPortFrom(self.Addr(), 7), To: netip.AddrPortFrom(peer.Addr(), 1000), Flags: segment.ACK, Seq: 1}.Build('a', 'b')
+		w.kept = map[flow]*unacked{f: {segments: []segment.Segment{sent}}}
+		w.Late(slices.Values([][]byte{}))
+		for _, want := range []uint32{0, old} {
+			s, _ := f.toward(self, segment.ACK, 10, 1).Build().Echoing(old)
+			delivered := w.Received(s.Packet)
+			if echo, _ := s.Echo(); !delivered || echo != want || !slices.Equal(s.Packet, s.Clone().Seal().Packet) {
+				t.Errorf("delivered %v, with the echo %#x in place of %#x, or a wrong checksum", delivered, echo, want)
+			}
+			time.Sleep(staleEchoes)
+		}
+	})
 }

@@ -66,6 +66,7 @@ type following struct {
 	rousing   map[flow]sleeper
 	shut      map[flow]*shutWindow
 	overdue   map[flow]overdue // only just after a thaw, while keeping
+	lateAt    time.Time        // when the last long freeze ended
 
 	roster *roster
 	early  [][]byte // what the kernel sent before Unpack, and Introduce had to read
@@ -119,6 +120,7 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	}
 	answer, stale := w.kept[f].freshen(s)
 	stale = stale && !w.connecting[f]
+	w.clearEcho(f, s)
 	w.measure(f, s)
 	w.acknowledge(f, s)
 	w.noteWindow(f, s)
