@@ -180,9 +180,11 @@ spec:
   - expression: "object != null"
     reason: Forbidden
     messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; delete that pod'"
-  - expression: >- # A scheduler may need to annotate the next record, which keeps that.
+  - expression: >- # A scheduler may need to annotate the next record, and a StatefulSet to adopt it. Both last.
       object == null || request.userInfo.username == 'system:serviceaccount:perch-system:perch-controller' ||
       object.metadata.?labels.orValue({}) == oldObject.metadata.?labels.orValue({}) &&
+      object.metadata.?ownerReferences.orValue([]).all(o, o.kind == 'StatefulSet' && o.?controller.orValue(false) ||
+      oldObject.metadata.?ownerReferences.orValue([]).exists(was, was.uid == o.uid)) &&
       ('perch.example/arrival' in oldObject.metadata.annotations || object.metadata.?annotations.orValue({}) == oldObject.metadata.annotations)
     reason: Forbidden
     messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; change that pod'"
@@ -216,7 +218,8 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-gates}
 spec: {policyName: perch-gates, validationActions: [Deny]}
 ---
-# Between two hops the controller puts back an owner that the pod loses, since the garbage collector also removes one that has gone.
+# In a move the PodMove says which owners the pod has, and only the controller takes those off its records. The garbage collector
+# is refused too, and tries again. So an owner that orphans the pod stays until the controller has heard of that.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata: {name: perch-owners}
@@ -225,14 +228,18 @@ spec:
     resourceRules:
     - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [pods]}
   matchConditions:
-  - {name: between-hops, expression: "oldObject.metadata.?annotations[?'perch.example/name'].hasValue() && !has(oldObject.metadata.deletionTimestamp)"}
+  - {name: in-a-move, expression: "['perch.example/name', 'perch.example/arrival'].exists(key, key in oldObject.metadata.?annotations.orValue({}))"}
+  - {name: not-ending, expression: "!has(oldObject.metadata.deletionTimestamp)"}
   - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
-  - name: no-collector # which has no fixed user name. It may edit anything and, unlike kubectl, names no field manager.
-    expression: "request.?options.?fieldManager.orValue('') != '' || !authorizer.group('*').resource('*').check('patch').allowed()"
   validations:
   - message: Perch is moving the pod; remove its owner once that has ended
     reason: Forbidden
-    expression: "oldObject.metadata.?ownerReferences.orValue([]).all(was, object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == was.uid))"
+    # A PodMove lists neither pods nor itself, so the collector must remove those. It may edit anything, and names no field manager.
+    expression: >-
+      oldObject.metadata.?ownerReferences.orValue([]).all(was, object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == was.uid) ||
+      was.kind in ['Pod', 'PodMove'] && variables.collector)
+  variables:
+  - {name: collector, expression: "request.?options.?fieldManager.orValue('') == '' && authorizer.group('*').resource('*').check('patch').allowed()"}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

@@ -16,7 +16,7 @@
 The handover also waited for the longest that a probe could take to fail, which was four minutes in `holds-moved-pod-reports-its-own-readiness`. It now ends at kubelet's report.
 
 The garbage collector also takes a deleted owner off a pod, so a missing owner does not show that the pod was orphaned. The policy `perch-owners` therefore refuses others that change between hops.
-It knows the collector as one that may edit anything and names no field manager. A removal by an administrator's program that looks the same is still undone (`owner-removed-between-hops-comes-back`).
+At first it let the collector through, and so [whatever looked like it](owner-removed-between-hops-comes-back.md).
 
 **Tests.** Those scripts, and `changes_test.go` of the controller.
 

@@ -121,8 +121,12 @@ func (m *move) owner() []metav1.OwnerReference {
 
 // inherit saves what the old pod is about to lose. Its record may have changed since the twin was made.
 func (m *move) inherit(ctx context.Context) error {
+	owners := withoutParents(m.from.OwnerReferences)
+	if m.Between() {
+		owners = m.owners()
+	}
 	if err := m.edit(ctx, m.to, func() {
-		m.to.OwnerReferences = withParents(m.to.OwnerReferences, m.from)
+		m.lendOwners(owners)
 		inheritAnnotations(m.to, m.from)
 		if m.Status.KeepsName { // so it may stay long in a record that is not its last
 			for _, f := range m.from.Finalizers {
@@ -134,7 +138,6 @@ func (m *move) inherit(ctx context.Context) error {
 		return err
 	}
 	// The garbage collector tells a PodMove what becomes of the pod's owners, as it would have told the pod.
-	owners := withoutParents(m.from.OwnerReferences)
 	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(owners) }); err != nil {
 		return err
 	}
@@ -155,6 +158,8 @@ func (m *move) adopt(ctx context.Context) error {
 			}
 			if noteUID(m.to, m.Status.From.UID); last {
 				m.giveBack(m.to)
+			} else {
+				m.to.Annotations[api.NameKey] = m.Name
 			}
 		}); err != nil {
 			return err

@@ -98,6 +98,8 @@ func (m *move) obeyOwners(ctx context.Context) error {
 		m.from.OwnerReferences = withParents(owners, m.from)
 	}); err != nil {
 		return err
+	} else if err := m.orphanTwin(ctx); err != nil {
+		return err
 	}
 	if spare, err := m.scaledAway(ctx); !spare || err != nil {
 		return err
@@ -107,10 +109,40 @@ func (m *move) obeyOwners(ctx context.Context) error {
 	return m.readPods(ctx, m.api)
 }
 
-// saveNewOwners notes those that a pod has got between hops.
+// lendOwners gives a twin those that its old record is about to lose. A policy keeps the garbage collector from
+// removing them, so that none can orphan the pod and go before the PodMove shows that.
+func (m *move) lendOwners(owners []metav1.OwnerReference) {
+	wanted := &metav1.ObjectMeta{OwnerReferences: append(m.owner(), owners...)}
+	m.to.OwnerReferences = slices.DeleteFunc(m.to.OwnerReferences, func(r metav1.OwnerReference) bool { return !isOwnedBy(wanted, r.UID) })
+	for _, r := range withoutControl(owners) {
+		if !isOwnedBy(m.to, r.UID) {
+			m.to.OwnerReferences = append(m.to.OwnerReferences, r)
+		}
+	}
+	m.to.OwnerReferences = withParents(m.to.OwnerReferences, m.from)
+}
+
+// orphanTwin takes off a twin the owners that have orphaned its pod.
+func (m *move) orphanTwin(ctx context.Context) error {
+	if !alive(m.to) {
+		return nil
+	}
+	saved := &metav1.ObjectMeta{OwnerReferences: m.Status.Owners}
+	return m.edit(ctx, m.to, func() {
+		m.to.OwnerReferences = slices.DeleteFunc(m.to.OwnerReferences, func(r metav1.OwnerReference) bool { return isOwnedBy(saved, r.UID) && !isOwnedBy(m, r.UID) })
+	})
+}
+
+// saveNewOwners notes those that a pod has got between hops. A StatefulSet adopts it by its name, which is the twin's.
 func (m *move) saveNewOwners(ctx context.Context) error {
 	saved := &metav1.ObjectMeta{OwnerReferences: append(m.owner(), m.Status.Owners...)}
-	added := slices.DeleteFunc(withoutParents(m.from.OwnerReferences), func(r metav1.OwnerReference) bool { return isOwnedBy(saved, r.UID) })
+	added := withoutParents(m.from.OwnerReferences)
+	if alive(m.to) && metav1.GetControllerOf(m.asOwned(m.from)) == nil {
+		if adopter := metav1.GetControllerOf(m.to); adopter != nil && !isParent(*adopter) && !isOwnedBy(m.from, adopter.UID) {
+			added = append(added, *adopter)
+		}
+	}
+	added = slices.DeleteFunc(added, func(r metav1.OwnerReference) bool { return isOwnedBy(saved, r.UID) })
 	if len(added) == 0 {
 		return nil
 	}

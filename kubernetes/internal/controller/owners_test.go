@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -12,6 +13,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
 
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -77,5 +79,45 @@ func TestAPodThatHopsWhileItIsHandedOverFollowsItsOwner(t *testing.T) {
 			},
 		}))
 		w.hasOnlyItsOwner()
+	})
+}
+
+// The policy perch-owners holds an orphaning owner back only while some record names it.
+func TestSomeRecordNamesAPodsOwnerAtEveryPointOfItsMove(t *testing.T) {
+	for _, kind := range []string{"ReplicaSet", "StatefulSet"} {
+		inWorld(t, kind, func(w *world) {
+			w.wrote = func() {
+				guarded := func(p corev1.Pod) bool {
+					marked := p.Annotations[api.NameKey] != "" || p.Annotations[pod.ArrivalKey] != ""
+					return alive(&p) && isOwnedBy(&p, w.owner.UID) && (marked || !inMove(&p))
+				}
+				if !slices.ContainsFunc(w.pods(), guarded) {
+					w.Fatalf("after write %d no record names the %s", w.writes, kind)
+				}
+			}
+			w.start()
+			w.run(140, nil)
+			w.hasOrdinaryPod()
+		})
+	}
+}
+
+func TestAPodIsOrphanedAndAdoptedByItsNameBetweenHops(t *testing.T) {
+	inWorld(t, "StatefulSet", func(w *world) {
+		w.stopBetweenHops()
+		m := w.move()
+		m.OwnerReferences = nil
+		w.must(w.Update(w.Context(), m))
+		w.run(1, nil)
+		twin := w.twin()
+		if isOwnedBy(twin, w.owner.UID) || isOwnedBy(w.living(), w.owner.UID) {
+			w.Fatal("a record keeps the owner that has orphaned it")
+		}
+		w.owner.UID = "next"
+		twin.OwnerReferences = append(twin.OwnerReferences, w.owner)
+		w.must(w.Update(w.Context(), twin))
+		w.full = false
+		w.run(70, nil)
+		w.hasOrdinaryPod()
 	})
 }
