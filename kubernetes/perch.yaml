@@ -442,6 +442,8 @@ spec:
       volumes:
       - {name: keys, secret: {secretName: perch-host-keys, defaultMode: 0400, optional: true}} # or each node has joined by a token
       - {name: networks, configMap: {name: perch-networks}}
+      - {name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}} # It passes frozen pods' probes while perch-services is down.
+      - {name: containers, hostPath: {path: /run/perch-runc, type: DirectoryOrCreate}}
       containers:
       - name: agent
         image: localhost/perch:0.6
@@ -452,7 +454,11 @@ spec:
         - {name: IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
         securityContext: {privileged: true}
         resources: {requests: {cpu: 100m, memory: 128Mi}}
-        volumeMounts: [{name: keys, mountPath: /keys}, {name: networks, mountPath: /networks}]
+        volumeMounts:
+        - {name: keys, mountPath: /keys}
+        - {name: networks, mountPath: /networks}
+        - {name: cgroup, mountPath: /cgroup, readOnly: true}
+        - {name: containers, mountPath: /run/perch-runc}
 ---
 apiVersion: v1
 kind: ServiceAccount
@@ -476,6 +482,9 @@ kind: DaemonSet
 metadata: {name: perch-services, namespace: perch-system}
 spec:
   selector: {matchLabels: {app: perch-services}}
+  # An upgrade also restarts the agents, and one of these must keep the node's pods alive meanwhile.
+  updateStrategy: {rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
+  minReadySeconds: 3
   template:
     metadata: {labels: {app: perch-services}, annotations: {perch.example/excuses-probes: "true"}}
     spec:
@@ -490,8 +499,10 @@ spec:
       containers:
       - name: services
         image: localhost/perch:0.6
-        args: [services, --node=$(NODE)]
-        env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+        args: [services, --node=$(NODE), "--agent=$(IP):7421"]
+        env:
+        - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+        - {name: IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
         envFrom: [{configMapRef: {name: perch, optional: true}}]
         securityContext:
           readOnlyRootFilesystem: true

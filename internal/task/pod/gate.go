@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
 )
 
@@ -17,6 +18,7 @@ import (
 
 const (
 	closedName, passingName = "closed", "passing"
+	taskName                = "task"
 	gatePoll                = 2 * time.Millisecond
 )
 
@@ -47,6 +49,47 @@ func (s Sandboxes) CloseGate(ctx context.Context, sandbox string) error {
 		return err
 	}
 	return lock.Close()
+}
+
+// NoteTask records whose a sandbox is, before its gate closes.
+func (s Sandboxes) NoteTask(sandbox string, task addr.ID) error {
+	if err := os.MkdirAll(s.path(sandbox, ""), 0o700); err != nil {
+		return err
+	} else if err := os.Symlink(task.Addr().String(), s.path(sandbox, taskName)); !errors.Is(err, fs.ErrExist) { // which appears whole
+		return err
+	}
+	return nil
+}
+
+// Silent returns the tasks that cannot answer in their sandboxes, since they may be frozen or have yet to arrive.
+func (s Sandboxes) Silent() (tasks []addr.ID, failed error) {
+	entries, failed := os.ReadDir(string(s))
+	if errors.Is(failed, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if task, err := s.silent(e.Name()); task != 0 {
+			tasks = append(tasks, task)
+		} else if !errors.Is(err, fs.ErrNotExist) { // or it has just been forgotten
+			failed = errors.Join(failed, err)
+		}
+	}
+	return tasks, failed
+}
+
+func (s Sandboxes) silent(sandbox string) (addr.ID, error) {
+	if arrival, err := s.Expected(sandbox); err != nil {
+		return 0, err
+	} else if arrival != nil {
+		return arrival.Task, nil
+	} else if closed, err := s.IsClosed(sandbox); !closed || err != nil {
+		return 0, err
+	}
+	address, err := os.Readlink(s.path(sandbox, taskName))
+	if err != nil {
+		return 0, err
+	}
+	return addr.ParseID(address)
 }
 
 // IsClosed reports whether a sandbox's gate is, and so whether its pod may be frozen.

@@ -129,6 +129,7 @@ func servicesCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&cfg.Node, "node", "", "the node's name")
 	f.StringVar(&cfg.Cgroup, "cgroup", "/cgroup", "where the node's cgroups are mounted")
+	f.StringVar(&cfg.Agent, "agent", "", "the `IP:PORT` of the agent's /livez")
 	outside := f.StringSlice("outside", nil, "the `prefixes` that pods reach through gateways")
 	remove := f.Bool("remove", false, "end the translation on this node, and exit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -155,7 +156,7 @@ func servicesCommand() *cobra.Command {
 		translate := func(ctx context.Context) error {
 			return services.Run(ctx, mgr.GetCache(), cfg, func() { slog.Info("translating") })
 		}
-		follow := func(ctx context.Context) error { return services.FollowMoves(ctx, mgr.GetCache(), cfg.Cgroup) }
+		follow := func(ctx context.Context) error { return services.FollowMoves(ctx, mgr.GetCache(), cfg) }
 		if err := errors.Join(mgr.Add(manager.RunnableFunc(translate)), mgr.Add(manager.RunnableFunc(follow))); err != nil {
 			return err
 		}
@@ -171,6 +172,11 @@ func agentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.CNIConf, "cni-conf-dir", "/etc/cni/net.d", "the node's `directory` of CNI networks")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg.Args = args
+		go func() { // The node's network must not depend on this.
+			if err := services.StandBy(cmd.Context(), "/cgroup"); err != nil {
+				slog.Error("frozen pods will fail their probes while perch-services is down", "err", err)
+			}
+		}()
 		return node.Run(cmd.Context(), cfg)
 	}
 	return cmd

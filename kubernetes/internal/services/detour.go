@@ -15,7 +15,7 @@ import (
 const detourName = "perch_probes"
 
 // A detour sends elsewhere the TCP connections that one of the node's programs opens to some addresses. Unlike the
-// translation of Services it ends with this process, to which it leads.
+// translation of Services it ends with this process, to which it leads. A route from port 0 is for all ports.
 type detour struct {
 	routes  *ebpf.Map
 	link    link.Link
@@ -61,8 +61,10 @@ func (d *detour) program(node uint64, command string) code {
 		code{asm.LoadMem(asm.R0, asm.RFP, chosen, asm.DWord)}, passUnless(binary.NativeEndian.Uint64(name[:])),
 		code{asm.LoadMem(asm.R0, asm.RFP, chosen+8, asm.DWord)}, passUnless(binary.NativeEndian.Uint64(name[8:])),
 		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, d.routes, named),
+		code{asm.JNE.Imm(asm.R0, 0, "divert"), asm.StoreImm(asm.RFP, named+portAt, 0, asm.Word)},
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, d.routes, named),
 		code{asm.JEq.Imm(asm.R0, 0, "pass")},
-		copyWords(call, atAddress, asm.R0, 0, protocolAt),
+		label("divert", copyWords(call, atAddress, asm.R0, 0, protocolAt)),
 		pass(),
 	)
 }

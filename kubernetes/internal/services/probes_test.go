@@ -24,7 +24,7 @@ import (
 
 func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
 	const address = "fd70:6572:6368::7"
-	s := &substitute{plain: netip.MustParseAddrPort("[::1]:1"), secure: netip.MustParseAddrPort("[::1]:2")}
+	s := &substitute{at: netip.MustParseAddrPort("[::1]:1")}
 	moving, twin := map[string]string{api.MovingKey: "db"}, map[string]string{api.MovingKey: "db", pod.ArrivalKey: `{"address": "` + address + `"}`}
 	for name, c := range map[string]struct {
 		annotations   map[string]string
@@ -43,8 +43,8 @@ func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
 		p.Spec.Containers = []corev1.Container{{Ports: []corev1.ContainerPort{{Name: "web", ContainerPort: 443}}, LivenessProbe: &corev1.Probe{
 			FailureThreshold: c.threshold, ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromString("web"), Scheme: corev1.URISchemeHTTPS}},
 		}}}
-		routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return map[string]bool{"db": c.runs}, nil })
-		if (routes[netip.AddrPortFrom(netip.MustParseAddr(address), 443)] == s.secure) != c.excused {
+		routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return map[string]bool{"db": c.runs}, nil }, false)
+		if (routes[netip.AddrPortFrom(netip.MustParseAddr(address), 443)] == s.at) != c.excused {
 			t.Errorf("%s: the routes are %v", name, routes)
 		}
 	}
@@ -59,7 +59,7 @@ func TestTheSubstitutePassesOnlyTheProbersProbes(t *testing.T) {
 	s, plain, secure := must(newSubstitute()), netip.MustParseAddrPort("[::1]:80"), netip.MustParseAddrPort("[::1]:443")
 	divert := func(command string) *detour {
 		d := must(newDetour(cgroup, command))
-		return must(d, d.apply(map[netip.AddrPort]netip.AddrPort{plain: s.plain, secure: s.secure}))
+		return must(d, d.apply(map[netip.AddrPort]netip.AddrPort{plain: s.at, secure: s.at}))
 	}
 	defer divert(prober).close()
 	d := divert(filepath.Base(os.Args[0]))
@@ -85,7 +85,7 @@ func TestTheSubstitutePassesOnlyTheProbersProbes(t *testing.T) {
 func TestAFreezePassesNoReadinessProbeThatWasFailing(t *testing.T) {
 	s := must(newSubstitute())
 	defer func() { _ = s.Close() }()
-	port, url := int32(s.plain.Port()), "http://"+s.plain.String()
+	port, url := int32(s.at.Port()), "http://"+s.at.String()
 	get := func(path string) *corev1.Probe {
 		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromInt32(port), Path: path}}}
 	}
@@ -97,7 +97,7 @@ func TestAFreezePassesNoReadinessProbeThatWasFailing(t *testing.T) {
 		{Name: "tcp", ReadinessProbe: &corev1.Probe{ProbeHandler: corev1.ProbeHandler{TCPSocket: &corev1.TCPSocketAction{Port: intstr.FromInt32(1)}}}},
 	}
 	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "http"}, {Name: "grpc"}, {Name: "tcp"}}
-	if routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return nil, nil }); len(routes) != 1 || routes[s.plain] != s.plain {
+	if routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return nil, nil }, false); len(routes) != 1 || routes[s.at] != s.at {
 		t.Errorf("the routes are %v", routes)
 	}
 	for path, want := range map[string]int{"/ready": http.StatusServiceUnavailable, "/live": http.StatusOK} {
@@ -111,5 +111,23 @@ func TestAFreezePassesNoReadinessProbeThatWasFailing(t *testing.T) {
 	health := grpchealth.NewClient(&http.Client{Transport: &http.Transport{Protocols: protocols}}, url, connect.WithGRPC())
 	if answer := must(health.Check(t.Context(), &grpchealth.CheckRequest{})); answer.Status != grpchealth.StatusNotServing {
 		t.Errorf("gRPC answers %v", answer.Status)
+	}
+}
+
+func TestAnAbsentAgentExcusesOnlyLiveness(t *testing.T) {
+	s, ip := &substitute{at: netip.MustParseAddrPort("[::1]:1")}, netip.MustParseAddr("fd70:6572:6368::7")
+	tcp := func(port int32) *corev1.Probe {
+		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{TCPSocket: &corev1.TCPSocketAction{Port: intstr.FromInt32(port)}}}
+	}
+	var p corev1.Pod
+	p.Status.PodIP, p.Spec.Containers = ip.String(), []corev1.Container{
+		{LivenessProbe: tcp(80), ReadinessProbe: &corev1.Probe{ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromInt32(80)}}}},
+		{ReadinessProbe: tcp(81)},
+		{StartupProbe: tcp(82), LivenessProbe: tcp(82)},
+	}
+	onNode, at := p, netip.AddrPortFrom(ip, 80)
+	onNode.Status.PodIP = "fd00:18::11"
+	if routes := s.routes([]corev1.Pod{p, onNode}, nil, true); len(routes) != 1 || routes[at] != s.at || !s.fails(question{host: at.String()}) {
+		t.Errorf("the routes are %v, and the answers %v", routes, s.passes.Load())
 	}
 }

@@ -12,7 +12,7 @@ const (
 	// Offsets in struct bpf_sock_addr, whose port follows its address, and in struct bpf_sock.
 	atAddress, atProtocol, atSocket, atMark, atLocalPort = 8, 36, 64, 16, 44
 	// Offsets in an endpoint.
-	protocolAt, extraAt, endpointSize = 20, 24, 32
+	portAt, protocolAt, extraAt, endpointSize = 16, 20, 24, 32
 	// Offsets on the stack: the endpoint that the call names, the one that replaces it, and a mark.
 	named, chosen, newMark = -endpointSize, -2 * endpointSize, -2*endpointSize - 8
 

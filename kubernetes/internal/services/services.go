@@ -31,6 +31,8 @@ type Config struct {
 	Node string
 	// Cgroup is the root of its cgroups.
 	Cgroup string
+	// Agent is where its agent serves /livez, if it does.
+	Agent string
 	// Outside has the prefixes that pods reach through gateways.
 	Outside []netip.Prefix
 

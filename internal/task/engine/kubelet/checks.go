@@ -35,6 +35,8 @@ func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 		return err
 	} else if err := checkSubPathsStayed(n, all); err != nil {
 		return err
+	} else if err := pod.Machine.NoteTask(n.Attached, n.Task); err != nil {
+		return err
 	}
 	closing, stop := context.WithTimeoutCause(ctx, gatePatience, errors.New("a probe has not ended, or perch-services hangs"))
 	defer stop()
