@@ -69,6 +69,7 @@ type kernel struct {
 	appliedAffine map[frontend]bool
 	listed        listing
 	departed      departures
+	remembered    map[pairing]bool // the keys of byMark
 }
 
 func newMap(name string, kind ebpf.MapType, value any, entries, flags uint32) (*ebpf.Map, error) {
@@ -91,6 +92,8 @@ func newKernel() (*kernel, error) {
 		affine:   create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
 		byPod:    create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
 		departed: departures{},
+
+		remembered: map[pairing]bool{},
 	}, failed
 }
 

@@ -36,25 +36,32 @@ func listingOf(services []corev1.Service, all []discoveryv1.EndpointSlice) listi
 
 func (k *kernel) list(now listing) (err error) {
 	for p, serves := range now {
-		served, known := k.listed[p]
-		if !known {
-			err = errors.Join(err, k.byMark.Put(p.key(), endpointOf(p.from.AddrPort, p.from.protocol, 0)))
-		}
-		if serves && !served {
+		if err = errors.Join(err, k.remember(p)); serves && !k.listed[p] {
 			delete(k.departed, p)
 		}
 	}
 	for p, served := range k.listed {
-		serves, stays := now[p]
-		if !stays {
-			err = errors.Join(err, k.byMark.Delete(p.key()))
-		}
-		if served && !serves {
+		if served && !now[p] {
 			k.departed.add(p)
+		}
+	}
+	for p := range k.remembered {
+		if _, stays := now[p]; !stays && k.departed[p] == 0 {
+			err = errors.Join(err, k.byMark.Delete(p.key()))
+			delete(k.remembered, p)
 		}
 	}
 	k.listed = now
 	return err
+}
+
+// remember puts a backend in byMark. It stays while its sockets are looked for, so that the next process hears of it.
+func (k *kernel) remember(p pairing) error {
+	if k.remembered[p] {
+		return nil
+	}
+	k.remembered[p] = true
+	return k.byMark.Put(p.key(), endpointOf(p.from.AddrPort, p.from.protocol, 0))
 }
 
 // succeed notes the backends that have left since an earlier process last wrote the maps of its program.
@@ -79,6 +86,9 @@ func (k *kernel) noteDepartures(m *ebpf.Map) error {
 	for entries.Next(&backend, &front) {
 		if p := (pairing{frontend{front.addrPort(), front.Protocol}, backend.addrPort()}); !k.listed[p] {
 			k.departed.add(p)
+			if err := k.remember(p); err != nil {
+				return err
+			}
 		}
 	}
 	return entries.Err()

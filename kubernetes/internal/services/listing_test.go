@@ -51,3 +51,26 @@ func TestAPodsTenantOutlastsItsNamespacesLabel(t *testing.T) {
 		t.Error("the node's pods do not decide")
 	}
 }
+
+func TestADepartureOutlastsRestartsUntilItsSocketsHaveBeenLookedFor(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	f := frontend{netip.MustParseAddrPort("[fd00:96::5]:80"), unix.IPPROTO_UDP}
+	dead, next := pairing{f, netip.MustParseAddrPort("[fd70:6572:6368::1]:81")}, table{f: {netip.MustParseAddrPort("[fd70:6572:6368::2]:81")}}
+	k := must(newKernel())
+	must(0, errors.Join(k.list(listing{dead: true}), k.attach(cgroup), k.list(nil)))
+	for range 2 {
+		k = must(newKernel())
+		must(0, errors.Join(k.list(nil), k.attach(cgroup), k.list(nil)))
+	}
+	for range searches {
+		if due := k.departed.due(next); !slices.Equal(due, []pairing{dead}) {
+			t.Fatalf("it looks for %v", due)
+		}
+	}
+	if must(0, k.list(nil)); k.byMark.Lookup(dead.key(), new(endpoint)) == nil {
+		t.Error("the kernel keeps it for good")
+	}
+}
