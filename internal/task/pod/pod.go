@@ -50,6 +50,8 @@ type Arrival struct {
 	Finished []string `json:"finished,omitempty"`
 	// Excused has each container's probes and postStart command, which succeed unrun until it has arrived.
 	Excused map[string][][]string `json:"excused,omitempty"`
+	// Unready names the containers whose readiness probes fail instead, so that kubelet's first pass is a real one.
+	Unready []string `json:"unready,omitempty"`
 }
 
 // ParseArrival reads an annotation.

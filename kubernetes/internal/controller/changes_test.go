@@ -156,3 +156,16 @@ func TestASecondHopWaitsForAStartupProbe(t *testing.T) {
 		}
 	})
 }
+
+func TestATwinPassesNoReadinessProbeThatItsPodFails(t *testing.T) {
+	run := func(command string) *corev1.Probe {
+		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{Exec: &corev1.ExecAction{Command: []string{command}}}}
+	}
+	var p corev1.Pod
+	p.Spec.Containers = []corev1.Container{{Name: "db", ReadinessProbe: run("ready"), LivenessProbe: run("live")}, {Name: "proxy", ReadinessProbe: run("ready")}}
+	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "db"}, {Name: "proxy", Ready: true}}
+	a := arrivalOf(&p, 7)
+	if a.Excuses("db", []string{"ready"}) || !a.Excuses("db", []string{"live"}) || !a.Excuses("proxy", []string{"ready"}) || !slices.Equal(a.Unready, []string{"db"}) {
+		t.Errorf("its arrival is %+v", a)
+	}
+}

@@ -26,11 +26,19 @@ func (c *Controller) allNodesExcuse(ctx context.Context) (bool, error) {
 	return len(pods.Items) > 0 && !slices.ContainsFunc(pods.Items, func(p corev1.Pod) bool { return p.Annotations[excusesKey] == "" }), err
 }
 
-// awaitsFailure reports whether a pod has arrived with a failed readiness probe, which its new kubelet has had no time
-// to find. That would report it ready.
+func failsReadiness(p *corev1.Pod, c corev1.Container) bool {
+	unready := func(s corev1.ContainerStatus) bool { return s.Name == c.Name && !s.Ready }
+	return c.ReadinessProbe != nil && slices.ContainsFunc(slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses), unready)
+}
+
+func hasUnreadyContainer(p *corev1.Pod) bool {
+	return condition(p, corev1.ContainersReady).Status == corev1.ConditionFalse
+}
+
+// awaitsFailure reports whether a pod has arrived with a readiness probe that failed after its twin was made, which its
+// new kubelet has had no time to find. That would report it ready.
 func (m *move) awaitsFailure() bool {
-	failed := func(p *corev1.Pod) bool { return condition(p, corev1.ContainersReady).Status == corev1.ConditionFalse }
-	return failed(m.from) && !failed(m.to) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+	return hasUnreadyContainer(m.from) && !hasUnreadyContainer(m.to) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
 		p := c.ReadinessProbe
 		return p != nil && time.Since(m.Status.Since.Time) < time.Duration(1+max(p.PeriodSeconds, p.TimeoutSeconds)*(p.FailureThreshold+1))*time.Second
 	})
@@ -99,7 +107,7 @@ func (m *move) excuseProbes(ctx context.Context) error {
 // address in its Services meanwhile.
 func (m *move) awaitsProbes() bool {
 	passed := condition(m.to, corev1.ContainersReady).Status == corev1.ConditionTrue
-	return unprobed(m.to) && !passed && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+	return unprobed(m.to) && !passed && !hasUnreadyContainer(m.from) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
 		const reporting = 10 * time.Second // kubelet's period
 		p := c.ReadinessProbe
 		return p != nil && time.Since(m.Status.Since.Time) < reporting+time.Duration(p.InitialDelaySeconds+p.PeriodSeconds*(p.SuccessThreshold+1))*time.Second

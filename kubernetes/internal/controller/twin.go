@@ -224,6 +224,9 @@ func arrivalOf(p *corev1.Pod, id addr.ID) pod.Arrival {
 		}
 	}
 	for _, c := range containers(p) {
+		if failsReadiness(p, c) {
+			a.Unready, c.ReadinessProbe = append(a.Unready, c.Name), nil
+		}
 		for _, probe := range []*corev1.Probe{c.StartupProbe, c.ReadinessProbe, c.LivenessProbe} {
 			if probe != nil && probe.Exec != nil {
 				a.Excused[c.Name] = append(a.Excused[c.Name], probe.Exec.Command)

@@ -27,7 +27,7 @@ func touchyPorts(pods []corev1.Pod) (map[string][]netip.AddrPort, error) {
 	for i := range pods {
 		if p := &pods[i]; p.Annotations[api.MovingKey] != "" && p.Annotations[pod.ArrivalKey] == "" && p.DeletionTimestamp == nil {
 			ip, _ := netip.ParseAddr(p.Status.PodIP)
-			for _, probe := range networkProbes(p) {
+			for _, probe := range networkProbes(p, nil) {
 				if probe.failureThreshold == 1 && !probe.failing {
 					byUID[string(p.UID)] = append(byUID[string(p.UID)], netip.AddrPortFrom(ip, probe.port))
 				}

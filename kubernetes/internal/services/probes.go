@@ -101,7 +101,7 @@ func (s *substitute) routes(pods []corev1.Pod, runningPods func() (map[string]bo
 		if arrival != nil {
 			ip = arrival.Task.Addr()
 		}
-		for _, probe := range networkProbes(p) {
+		for _, probe := range networkProbes(p, arrival) {
 			silent := moving
 			if moving {
 				running, err := runningPods()
@@ -129,16 +129,20 @@ type networkProbe struct {
 	question
 	port             uint16
 	failureThreshold int32
-	// failing marks the readiness probe of an unready container. A twin has none, since its own must get ready.
+	// failing marks the readiness probe of an unready container.
 	failing bool
 	// vital marks a liveness probe that kubelet runs by now, and mute a probe that only connects.
 	vital, mute bool
 }
 
-func networkProbes(p *corev1.Pod) (all []networkProbe) {
+// networkProbes takes a nil arrival for any pod but a twin.
+func networkProbes(p *corev1.Pod, arrival *pod.Arrival) (all []networkProbe) {
 	statuses := slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses)
 	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
-		unready := p.Annotations[pod.ArrivalKey] == "" && slices.ContainsFunc(statuses, func(s corev1.ContainerStatus) bool { return s.Name == c.Name && !s.Ready })
+		unready := slices.ContainsFunc(statuses, func(s corev1.ContainerStatus) bool { return s.Name == c.Name && !s.Ready })
+		if arrival != nil {
+			unready = slices.Contains(arrival.Unready, c.Name)
+		}
 		started := c.StartupProbe == nil || slices.ContainsFunc(statuses, func(s corev1.ContainerStatus) bool { return s.Name == c.Name && s.Started != nil && *s.Started })
 		number := func(port intstr.IntOrString) uint16 {
 			if at := slices.IndexFunc(c.Ports, func(p corev1.ContainerPort) bool { return p.Name == port.String() }); at >= 0 {
