@@ -307,10 +307,12 @@ webhooks:
     matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system, kube-system]}]
   matchConditions: # The controller adds one, which lists the pods that have moved.
   - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
-  - name: gets-a-pod-as-owner
+  - name: gets-or-loses-a-pod-as-owner
     expression: >-
       object.?metadata.?ownerReferences.orValue([]).exists(o, o.apiVersion == 'v1' && o.kind == 'Pod' &&
-      (oldObject == null || !oldObject.metadata.?ownerReferences.orValue([]).exists(was, was.uid == o.uid)))
+      (oldObject == null || !oldObject.metadata.?ownerReferences.orValue([]).exists(was, was.uid == o.uid))) ||
+      oldObject != null && oldObject.?metadata.?ownerReferences.orValue([]).exists(was, was.apiVersion == 'v1' && was.kind == 'Pod' &&
+      !object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == was.uid))
   sideEffects: None
 ---
 apiVersion: v1

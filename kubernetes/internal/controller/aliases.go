@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"gomodules.xyz/jsonpatch/v2"
 	corev1 "k8s.io/api/core/v1"
@@ -72,5 +73,45 @@ func (c *Controller) renewOwners(ctx context.Context, r admission.Request) admis
 			changes = append(changes, jsonpatch.NewOperation("replace", path+"name", p.Name), jsonpatch.NewOperation("replace", path+"uid", p.UID))
 		}
 	}
+	heirs, err := c.heirs(ctx, r, &object)
+	if err != nil {
+		return admission.Errored(http.StatusInternalServerError, err)
+	} else if len(heirs) > 0 && len(object.OwnerReferences) == 0 {
+		changes = append(changes, jsonpatch.NewOperation("add", "/metadata/ownerReferences", []any{}))
+	}
+	for _, heir := range heirs {
+		changes = append(changes, jsonpatch.NewOperation("add", "/metadata/ownerReferences/-", heir))
+	}
 	return admission.Patched("", changes...)
+}
+
+// heirPatience is how long an admission rule that refuses the new owner can keep the old record from going.
+const heirPatience = 2 * time.Minute
+
+// heirs returns the present records of the pods whose old ones the garbage collector is taking off an object. That is
+// how a pod keeps what the controller may not read.
+func (c *Controller) heirs(ctx context.Context, r admission.Request, object *metav1.PartialObjectMetadata) (all []metav1.OwnerReference, _ error) {
+	var before metav1.PartialObjectMetadata
+	if len(r.OldObject.Raw) == 0 || slices.Contains(dependentKinds, object.TypeMeta) {
+		return nil, nil
+	} else if err := json.Unmarshal(r.OldObject.Raw, &before); err != nil {
+		return nil, err
+	}
+	for _, owner := range before.OwnerReferences {
+		if !isParent(owner) || isOwnedBy(object, owner.UID) {
+			continue
+		}
+		if old, err := readPod(ctx, c.api, r.Namespace, owner.Name); err != nil {
+			return nil, err
+		} else if old == nil || old.UID != owner.UID || alive(old) || time.Since(old.DeletionTimestamp.Time) > heirPatience {
+			continue
+		}
+		if p, err := c.successor(ctx, r.Namespace, owner); err != nil {
+			return nil, err
+		} else if alive(p) && !isOwnedBy(object, p.UID) {
+			owner.Name, owner.UID = p.Name, p.UID
+			all = append(all, owner)
+		}
+	}
+	return all, nil
 }

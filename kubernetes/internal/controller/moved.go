@@ -32,7 +32,7 @@ const (
 // uidPrefix also keeps what a user has written in the annotation out of the expression.
 var uidPrefix = regexp.MustCompile(`^[0-9a-f]{8}`)
 
-// namesOneOf returns an expression that holds for an object with one of the UIDs as an owner.
+// namesOneOf returns an expression that holds for an object that has, or had, one of the UIDs as an owner.
 func namesOneOf(uids []string) string {
 	var prefixes []string
 	for _, uid := range uids {
@@ -46,7 +46,8 @@ func namesOneOf(uids []string) string {
 			prefixes[i] = prefixes[i][:length]
 		}
 		if prefixes = slices.Compact(prefixes); len(prefixes)*(length+1) <= maxListed {
-			return fmt.Sprintf("object.?metadata.?ownerReferences.orValue([]).exists(o, o.kind == 'Pod' && size(o.uid) >= %d && '%s'.contains(o.uid.substring(0, %[1]d)))",
+			return fmt.Sprintf("[object, oldObject].exists(x, x != null && x.?metadata.?ownerReferences.orValue([]).exists(o, "+
+				"o.kind == 'Pod' && size(o.uid) >= %d && '%s'.contains(o.uid.substring(0, %[1]d))))",
 				length, strings.Join(prefixes, " "))
 		}
 	}

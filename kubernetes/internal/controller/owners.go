@@ -185,7 +185,7 @@ func (m *move) scaledAway(ctx context.Context) (bool, error) {
 	return next == nil, err
 }
 
-// dependentKinds are those that the controller may read. An object of another kind is orphaned instead.
+// dependentKinds are those that the controller may read. Others change owners as they are orphaned; see heirs.
 var dependentKinds = []metav1.TypeMeta{
 	{APIVersion: "v1", Kind: "Pod"},
 	{APIVersion: "v1", Kind: "ConfigMap"},
