@@ -10,7 +10,7 @@ And a twin's probes went to the running pod, which a tenant does not admit (`ten
 **Fix.** `perch-services` answers kubelet's network probes for a pod whose exec gate is closed, and for a twin whose pod has not arrived. See [the design](../probes-in-a-freeze.md).
 The policy `perch-readiness` now admits any failed readiness probe. A tenant's pod is refused only while some node has an earlier `perch-services`.
 
-**Still open.** With no `perch-services` on either node, or one of 0.5, a long freeze still fails the probe (`freeze-without-perch-services-fails-a-liveness-probe`). No fix was tried. The agent could give the answers, but does not know a pod's probes.
+That left [nodes with no `perch-services`](freeze-without-perch-services-fails-a-liveness-probe.md).
 
 **Tests.** Those scripts, `freeze-takes-a-pod-out-of-its-service`, `TestProbesAreExcusedOnlyWhileAPodCannotAnswer`, `TestTheSubstitutePassesOnlyTheProbersProbes` and `TestATenantsPodMovesOnceEveryNodeExcusesItsProbes`.
 

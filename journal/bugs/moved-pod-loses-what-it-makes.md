@@ -6,8 +6,8 @@
 
 **Fix.** A pod lists its UIDs in an annotation, and a webhook puts the present record in such a reference.
 
-**Still open.** What a pod owned before a move is orphaned, unless it is a pod, Job, ConfigMap, Service or claim (`moved-pods-secret-outlasts-it`). Handing over every kind was not tried: the controller would have to read and edit every object, Secrets too.
+That webhook also [hands over what the controller may not read](moved-pods-secret-outlasts-it.md).
 
-**Tests.** Those scripts, and `TestWhatAPodMakesUnderAnEarlierUIDBelongsToIt`.
+**Tests.** That script, and `TestWhatAPodMakesUnderAnEarlierUIDBelongsToIt`.
 
 **Cost.** Naming such a UID takes a call to the controller, and [fails while none runs](owning-by-a-pod-needs-the-controller.md).

@@ -1,11 +1,16 @@
 # A pod that recovers as it arrives stays out of its Service
 
-**Found by** an independent test of [the fix that caused it](twin-misses-later-changes.md) (`pod-that-recovers-after-its-move-stays-unready`). It is open.
+**Found by** an independent test of [the fix that caused it](twin-misses-later-changes.md) (`pod-that-recovers-after-its-move-stays-unready`).
 
-**How it shows.** An unready pod's probe passes again just after its second hop. Its Service still refused connections 25 s later.
+**How it showed.** An unready pod's probe passes again just after its second hop. Its Service still refused connections 25 s later.
 
 **Cause.** A twin's probes pass unrun, so its kubelet says "ready" both of a pod that has recovered and of one that has not yet failed often enough. The handover waits for as long as those failures can take, which is 41 s for a default probe.
 
-**Why the fix stays.** Without that wait an unready pod gets connections (`move-makes-an-unready-pod-ready`), which is worse. A shorter wait would bring that back for probes that time out.
+**Fix.** A twin's readiness probe no longer passes unrun if its pod's was failing. Its kubelet then starts from "unready", its first pass is a real one, and the handover need not wait.
 
-**Not tried.** The new node could tell the controller the first real probe's result. It has no way to do so now.
+**Tests.** That script, `move-makes-an-unready-pod-ready` and `TestATwinPassesNoReadinessProbeThatItsPodFails`.
+
+**Cost.** Such a twin has `Unhealthy` events while it waits.
+
+**Still open.** If the probe begins to fail only once the twin has been made, the handover waits as before (`pod-that-fails-in-its-copy-and-recovers-stays-unready`).
+Without that wait an unready pod gets connections, which is worse. Making a new twin would throw the copy away, and a pod whose readiness flaps might never move.

@@ -6,6 +6,13 @@
 
 **Cause.** kubelet reaches pods through the agent.
 
-**Still open.** No fix was tried. `perch-services` could answer those probes, [as it does in a freeze](../probes-in-a-freeze.md), if it knew when the agent is away.
+**Fix.** `perch-services` passes liveness probes, [as it does in a freeze](../probes-in-a-freeze.md), while the agent is away and for 2 s after.
+The kernel says when: the device `perch-machine` has no carrier while no process has it open, whatever the agent's release. A paused agent keeps the carrier, so half a second's silence on an open connection to `/livez` counts too.
+A refused connection does not, or a wrong port would excuse every pod for good. An upgrade restarts both DaemonSets, so a new `perch-services` now starts before the old one ends.
 
-**Tests.** `stopped-agent-fails-a-pods-liveness-probe`, which is expected to fail.
+**Tests.** `stopped-agent-fails-a-pods-liveness-probe`, `paused-agent-fails-a-pods-liveness-probe`, `TestAnAgentIsAwayOnceItEndsOrIsPaused` and `TestAnAbsentAgentExcusesOnlyLiveness`.
+
+**Cost.** Nothing tells a readiness probe from a liveness probe that asks the same, and a TCP probe passes if its port is diverted at all. Such a pod stays in its Services while it is unreachable.
+
+**Still open.** With neither running, nothing of Perch is left on the node to answer (`stopped-agent-and-services-fail-a-liveness-probe`). A detour that outlasts its process could lead to kubelet's own port, but that would pass only TCP probes, and was not built.
+And the probe that is under way as an agent stops still fails, which is fatal where `failureThreshold` is 1.

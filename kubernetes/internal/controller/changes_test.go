@@ -114,6 +114,8 @@ func TestAMoveEndsWhereEveryPodMustHaveALabel(t *testing.T) {
 		w.run(10, nil)
 		if old, err := readPod(w.Context(), w, key.Namespace, key.Name); err != nil || old.Status.PodIP != "" {
 			w.Errorf("its old record stays in its Services: %v", err)
+		} else if metav1.GetControllerOf(old) != nil {
+			w.Error("its budgets need a scale for its old record")
 		}
 		if w.run(65, nil); w.hasOrdinaryPod().UID == "first" {
 			w.Error("it did not move")

@@ -213,6 +213,12 @@ func (c *Controller) endLingering(ctx context.Context, r reconcile.Request) (rec
 	if p == nil || !lingers(p) {
 		return reconcile.Result{}, err
 	} else if left := tokenGrace - time.Since(p.DeletionTimestamp.Time); left > 0 {
+		// Nobody adopts it now. A budget that selects it would ask its controller for a scale, and allow nothing without one.
+		if len(p.Labels) > 0 {
+			if err := c.edit(ctx, p, func() { p.OwnerReferences = withoutControl(p.OwnerReferences) }); err != nil {
+				return reconcile.Result{}, kube.IgnoreNotFound(err)
+			}
+		}
 		return reconcile.Result{RequeueAfter: left}, nil
 	}
 	return reconcile.Result{}, kube.IgnoreNotFound(c.edit(ctx, p, func() { controllerutil.RemoveFinalizer(p, tokenFinalizer) }))
