@@ -484,9 +484,6 @@ kind: DaemonSet
 metadata: {name: perch-services, namespace: perch-system}
 spec:
   selector: {matchLabels: {app: perch-services}}
-  # An upgrade also restarts the agents, and one of these must keep the node's pods alive meanwhile.
-  updateStrategy: {rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
-  minReadySeconds: 3
   template:
     metadata: {labels: {app: perch-services}, annotations: {perch.example/excuses-probes: "true"}}
     spec:
@@ -512,3 +509,4 @@ spec:
           capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN, SYS_PTRACE, DAC_READ_SEARCH]}
         resources: {requests: {cpu: 10m, memory: 64Mi}}
         volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}, {name: containers, mountPath: /run/perch-runc}]
+        lifecycle: {preStop: {sleep: {seconds: 2}}} # An upgrade also stops the agent, whose return it then waits for.

@@ -8,7 +8,8 @@
 
 **Fix.** `perch-services` passes liveness probes, [as it does in a freeze](../probes-in-a-freeze.md), while the agent is away and for 2 s after.
 The kernel says when: the device `perch-machine` has no carrier while no process has it open, whatever the agent's release. A paused agent keeps the carrier, so half a second's silence on an open connection to `/livez` counts too.
-A refused connection does not, or a wrong port would excuse every pod for good. An upgrade restarts both DaemonSets, so a new `perch-services` now starts before the old one ends.
+A refused connection does not, or a wrong port would excuse every pod for good. An upgrade restarts both DaemonSets, so a `perch-services` that is told to stop waits for the agent, within its grace period.
+At first its DaemonSet surged instead. But on a full node the second pod would preempt one of the user's.
 
 **Tests.** `stopped-agent-fails-a-pods-liveness-probe`, `paused-agent-fails-a-pods-liveness-probe`, `TestAnAgentIsAwayOnceItEndsOrIsPaused` and `TestAnAbsentAgentExcusesOnlyLiveness`.
 

@@ -33,7 +33,7 @@ const (
 	prober      = "kubelet"
 )
 
-// FollowMoves does so for the node's pods, and condemns its deleted twins, until ctx ends.
+// FollowMoves does so for the node's pods, and condemns its deleted twins, until ctx has ended and the agent runs.
 func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 	s, err := newSubstitute()
 	if err != nil {
@@ -50,9 +50,12 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 		return err
 	}
 	defer func() { _ = duty.Close() }()
+	stopping := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	agent := watchAgent(ctx, cfg.Agent)
 	held := holds{pod.Machine, prober, map[string]*hold{}}
-	for wait.For(ctx, excuseEvery) {
+	for wait.For(ctx, excuseEvery) && (stopping.Err() == nil || agent.isAway()) {
 		var pods corev1.PodList
 		if err := from.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {
 			return err
