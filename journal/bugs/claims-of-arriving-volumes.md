@@ -12,4 +12,4 @@
 
 **Cost.** Two more `statx` calls for each file of a volume. They were not timed.
 
-**Still open:** `crash-leaves-half-a-volume-that-another-names`, with `TestARecoveryEmptiesAVolume`. A volume's files are in no journal, so if the target's supervisor dies, only the volume's removal clears them. No fix was tried.
+That did not cover [a crash](crash-leaves-half-a-volume-that-another-names.md).

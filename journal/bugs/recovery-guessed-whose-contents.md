@@ -15,5 +15,4 @@ So a recovery judges contents as an abort does. Where the attribute cannot be se
 **Cost.** In three alternating runs of `BenchmarkFreeze` with 10,000 names on a loaded machine, the first round took 3.9 to 5.2 s before, and 5.3 to 7.3 s after. The target's last took 51 to 73 ms, and 51 to 56 ms.
 The seal takes some of a file's room for attributes. If a host loses power in mid-move and boots with this fix for the first time, its unsealed files stay.
 
-**Still open:** `recovery-deletes-what-looks-unfinished`, with `TestARecoverySparesWhatLooksUnfinished`. A name exists before its seal does, so what has no contents is still told by its looks. To spare those would leave names that refuse the next move.
-And nothing on the disk tells another's write from the arrival's, in the one file that it was writing.
+Empty files, and the one that was being written, were still told by their looks: see [the sequel](recovery-deletes-what-looks-unfinished.md).

@@ -6,6 +6,9 @@
 
 **Cause.** An arriving file carries one attribute of Perch's until the journal is synced, which proves whose it is after a power cut.
 
-**Why it is kept.** Without that proof, a recovery deleted others' files. No fix was tried. The receiver could sync the journal and drop the seal when an attribute does not fit.
+**Fix.** A file is [hidden while it is written](recovery-deletes-what-looks-unfinished.md), so it is sealed only after it has its own attributes. If the seal does not fit, the journal is synced instead.
+A directory is sealed first. If its attributes then fail, the journal is synced, and they are set again from none, since ext4 packs them by their order.
 
-**Test.** `seal-leaves-no-room-for-a-files-attributes`, which is expected to fail.
+**Cost.** One sync of the journal for each such file.
+
+**Tests.** `TestASealLeavesRoomForAllAttributes`, and the script `seal-leaves-no-room-for-a-files-attributes`.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -207,6 +206,36 @@ func (r *Receiver) record(s spot, expected stamp, create func(spot) error) error
 	return r.restamp(s, 0)
 }
 
+// recordUnseen is record for a file that has no contents to tell it from another's. It gets its name after prove has
+// made sure that a recovery will know it.
+func (r *Receiver) recordUnseen(s spot, kind uint32, create, prove func(spot) error) error {
+	hidden := s.beside()
+	if err := r.record(hidden, stamp{mode: kind}, create); err != nil {
+		return err
+	}
+	now, err := hidden.stat()
+	if err != nil {
+		return err
+	}
+	err = r.record(s, stampOf(now), func(s spot) error {
+		if err := prove(hidden); err != nil {
+			return err
+		}
+		return hidden.rename(s)
+	})
+	if err != nil {
+		if left := unlessDisplaced(hidden.remove(now.isDir())); left != nil {
+			return left
+		}
+	}
+	return cmp.Or(r.journal.add(message{op: opRemove, path: hidden.path}), err)
+}
+
+// recordDurably is recordUnseen for a name that no window has.
+func (r *Receiver) recordDurably(p *place, s spot, kind uint32, create func(spot) error) error {
+	return r.recordUnseen(s, kind, r.durably(p, create), r.durably(p, func(spot) error { return nil }))
+}
+
 // durably is for a name that no window has.
 func (r *Receiver) durably(p *place, create func(spot) error) func(spot) error {
 	return func(s spot) error {
@@ -238,27 +267,42 @@ func (r *Receiver) restamp(s spot, f flags) error {
 	return errors.Join(err, r.journal.add(m))
 }
 
+// checkMayAdd fails in a directory of the machine's that the task only reads.
+func (r *Receiver) checkMayAdd(p *place, s spot) error {
+	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
+		return obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
+	}
+	return nil
+}
+
 // create makes a name where there is none.
 func (r *Receiver) create(p *place, s spot, m message, expected stamp, create func(spot) error) (*arrived, error) {
-	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
-		return nil, obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
+	if err := r.checkMayAdd(p, s); err != nil {
+		return nil, err
 	}
 	if err := r.openWindow(p); err != nil {
 		return nil, err
 	}
-	if p.flags.has(flagPartial) && !m.isRegular() {
-		create = r.durably(p, create)
-	} else if p.flags.has(flagPartial) && !strings.HasPrefix(s.name, hiddenPrefix) {
-		if err := r.hide(p, &s, &m); err != nil {
+	isLink := expected.ino != 0
+	if p.flags.has(flagPartial) && m.isRegular() && !isHidden(s.name) {
+		if err := r.hide(&s, &m); err != nil {
 			return nil, err
 		}
 	}
 	r.changing(p, s)
-	a := &arrived{place: p, rel: m.path, attrs: m.attrs, made: !p.flags.has(flagPrivate)}
+	a := &arrived{place: p, rel: m.path, attrs: m.attrs, made: p.journalled()}
 	if r.arrived[s.path] = a; !a.made {
 		return a, create(s)
 	}
-	a.own, expected.mode = new(product), m.kind()
+	a.own, expected.mode = &product{names: []*arrived{a}}, m.kind()
+	switch unseen := !m.isRegular() && !isLink; {
+	case unseen && p.hasWindow(m.path):
+		return a, r.recordUnseen(s, m.kind(), create, func(hidden spot) error { return r.seal(a, hidden) })
+	case unseen:
+		return a, r.recordDurably(p, s, m.kind(), create)
+	case !p.hasWindow(m.path):
+		create = r.durably(p, create)
+	}
 	return a, r.record(s, expected, create)
 }
 
@@ -324,7 +368,7 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 	}
 	return atPath(path, func(s spot) error {
 		r.changing(p, s)
-		if err := r.record(s, stamp{mode: unix.S_IFDIR}, r.durably(p, mkdir)); errors.Is(err, unix.EEXIST) { // another arrival needs it too
+		if err := r.recordDurably(p, s, unix.S_IFDIR, mkdir); errors.Is(err, unix.EEXIST) { // another arrival needs it too
 			return nil
 		} else if err != nil {
 			return err
@@ -415,15 +459,16 @@ func (r *Receiver) known(s spot, m message) (*arrived, error) {
 		return nil, inTheWay(s.path)
 	}
 	a.attrs = m.attrs
-	if err := cmp.Or(r.checkIntact(s.path, a), r.openWindow(a.place)); err != nil || !a.made {
-		return a, err
-	}
-	return a, r.restamp(s, 0)
+	return a, cmp.Or(r.checkIntact(s.path, a), r.openWindow(a.place))
 }
 
 // finish gives a file its attributes.
 func (r *Receiver) finish(a *arrived, s spot) error {
-	if err := s.setAttrs(a.attrs); err != nil || a.own == nil {
+	err := s.setAttrs(a.attrs)
+	if err != nil && a.own != nil && a.own.sealed {
+		err = cmp.Or(r.makeRoom(a, s), s.setAttrs(a.attrs))
+	}
+	if err != nil || a.own == nil {
 		return err
 	}
 	return r.restamp(s, flagFinal)
@@ -516,6 +561,8 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 		}
 		if a.borrowed, a.own, a.writable, a.replaces = first.borrowed, first.own, first.writable, occupant != nil; !a.made {
 			return nil
+		} else if a.own != nil {
+			a.own.names = append(a.own.names, a)
 		}
 		return a.at(func(s spot) error { return r.restamp(s, flagFinal) })
 	})

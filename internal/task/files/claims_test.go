@@ -187,13 +187,16 @@ func TestAChangeToWhatHasArrivedAbortsTheMove(t *testing.T) {
 
 func TestAWriteToAHalfArrivedFileAbortsTheMove(t *testing.T) {
 	watchSyncs(t)
-	a, b := pair(t, Tree{Kind: Bind})
-	fill(t, a.dir, "db", noise(0, 4*blockSize))
-	m := begin(a, b)
-	must(t, m.send(false))
-	stream := &pausing{bytes.NewReader(m.stream), 2 * blockSize, func() { shell(t, b.dir, "echo theirs 1<>db") }}
-	refused(t, m.receiver.Receive(t.Context(), stream, false), "changed on the target")
-	m.abort(t)
+	for name, reason := range map[string]string{"db": "the target has another", "$(ls -A)": "changed on the target"} {
+		a, b := pair(t, Tree{Kind: Bind})
+		fill(t, a.dir, "db", noise(0, 4*blockSize))
+		m := begin(a, b)
+		must(t, m.send(false))
+		stream := &pausing{bytes.NewReader(m.stream), 2 * blockSize, func() { shell(t, b.dir, "echo theirs 1<>"+name) }}
+		refused(t, m.receiver.Receive(t.Context(), stream, false), reason)
+		m.abort(t)
+		shell(t, b.dir, "grep -q theirs db")
+	}
 }
 
 func TestAnEqualCopyGivesWayToTheTasksOwn(t *testing.T) {
@@ -378,7 +381,7 @@ func TestAnAbortLeavesInAVolumeOnlyWhatAnotherWrote(t *testing.T) {
 	m := begin(a, b)
 	must(t, m.send(false))
 	refused(t, m.receiver.Receive(t.Context(), bytes.NewReader(m.stream[:bytes.Index(m.stream, []byte("marker"))]), false), "cut short")
-	shell(t, b.dir, "test -e unfinished; echo >>edited; echo >new")
+	shell(t, b.dir, "test -e .perch-move-new-*; echo >>edited; echo >new")
 	m.abort(t)
 	if got := sortedKeys(picture(t, b.dir)); !slices.Equal(got, []string{"", "/edited", "/new"}) {
 		t.Error("the volume has", got)

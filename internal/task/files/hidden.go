@@ -5,14 +5,26 @@ import (
 	"crypto/rand"
 	"errors"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// Nobody can claim a common directory, so a file arrives there under a hidden name, and gets its own in the last round.
-// One that is to replace the machine's is hidden until it is whole.
+// Nothing on a disk tells another's write from an arrival's. So a file has a hidden name whenever it is being made or
+// written. Nobody can claim a common directory, so there it gets its own only in the last round.
 
 const hiddenPrefix = movePrefix + "new-"
+
+func isHidden(path string) bool {
+	name := filepath.Base(path)
+	return strings.HasPrefix(name, hiddenPrefix) && isMoves(name)
+}
+
+// beside returns a hidden name in the same directory.
+func (s spot) beside() spot {
+	name := hiddenPrefix + rand.Text()
+	return spot{s.dir, name, filepath.Join(filepath.Dir(s.path), name)}
+}
 
 // nameOf returns the path that a file has in a place for now. It may have come by way of another place.
 func (r *Receiver) nameOf(p *place, rel string) string {
@@ -23,11 +35,58 @@ func (r *Receiver) nameOf(p *place, rel string) string {
 }
 
 // hide turns a message and its spot to a hidden name.
-func (r *Receiver) hide(p *place, s *spot, m *message) error {
-	name, path := hiddenPrefix+rand.Text(), s.path
-	r.hidden[path] = filepath.Join(filepath.Dir(path), name)
-	m.path, s.name, s.path = r.nameOf(p, m.path), name, r.hidden[path]
+func (r *Receiver) hide(s *spot, m *message) error {
+	path := s.path
+	*s = s.beside()
+	r.hidden[path], m.path = s.path, filepath.Join(m.path, "..", s.name)
 	return r.journal.add(message{op: opHidden, path: s.path, other: path})
+}
+
+// withdraw hides every name of a file that is to be written again.
+func (r *Receiver) withdraw(in *incoming) error {
+	for _, a := range in.own.names {
+		if r.arrived[a.path()] != a || isHidden(a.rel) {
+			continue
+		}
+		if dir := filepath.Dir(a.path()); r.arrived[dir] != nil && r.arrived[dir].own != nil && r.touched[dir] == nil { // it will get its attributes again
+			if err := r.checkIntact(dir, r.arrived[dir]); err != nil {
+				return err
+			}
+		}
+		if err := a.at(func(s spot) error {
+			hidden, m := s, message{path: a.rel}
+			if err := r.openWindow(a.place); err != nil {
+				return err
+			} else if err := cmp.Or(r.checkUnwritten(s), r.hide(&hidden, &m)); err != nil {
+				return err
+			} else if err := r.rename(a, s, hidden, m.path); err != nil {
+				return err
+			}
+			in.withheld = append(in.withheld, s.path)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rename keeps the journal ahead of a file.
+func (r *Receiver) rename(a *arrived, from, to spot, rel string) error {
+	step := a.own.message(opMade, to.path)
+	step.flags = flagFinal
+	move := from.rename
+	if !a.place.hasWindow(rel) {
+		move = r.durably(a.place, move)
+	}
+	if err := r.journal.add(step); err != nil {
+		return err
+	} else if err := move(to); err != nil {
+		return err
+	}
+	delete(r.arrived, from.path)
+	r.arrived[to.path], a.rel = a, rel
+	return nil
 }
 
 func (r *Receiver) publishAll() error {
@@ -60,7 +119,7 @@ func (r *Receiver) publish(s spot) error {
 	}
 	delete(r.hidden, s.path)
 	rel, _ := below(s.path, a.place.path)
-	if err := rename(hidden.path, s.path); errors.Is(err, unix.EEXIST) {
+	if err := hidden.rename(s); errors.Is(err, unix.EEXIST) {
 		return r.giveWay(a, hidden, s, rel)
 	} else if err != nil {
 		return err
@@ -87,8 +146,8 @@ func (r *Receiver) giveWay(a *arrived, hidden, s spot, rel string) error {
 	return r.clear(a.place, hidden)
 }
 
-// replace puts a hidden file in the place of the machine's, unless that has changed since it was found.
-func (r *Receiver) replace(p *place, rel string, found status) error {
+// displace sets the machine's file aside, unless that has changed since it was found.
+func (r *Receiver) displace(p *place, rel string, found status) error {
 	return p.at(rel, func(s spot) error {
 		if now, err := s.stat(); err != nil || stampOf(now) != stampOf(found) || now.ctime != found.ctime {
 			return changedMeanwhile(s.path)
@@ -98,9 +157,6 @@ func (r *Receiver) replace(p *place, rel string, found status) error {
 				return err
 			}
 		}
-		if err := r.setAside(p, s, found); err != nil {
-			return err
-		}
-		return r.publish(s)
+		return r.setAside(p, s, found)
 	})
 }

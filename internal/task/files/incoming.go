@@ -25,6 +25,8 @@ type incoming struct {
 	unsent  int   // bytes that the disk has not been given
 	syncing errgroup.Group
 
+	withheld []string // the paths that it gets once it is whole
+
 	name     string   // in its place
 	occupant *status  // of that name
 	equal    *os.File // the occupant, if it must be so
@@ -45,7 +47,7 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 			in.had = was.attrs.size
 		}
 		if in.arrived, err = r.known(s, m); err == nil {
-			in.file, err = s.open(unix.O_WRONLY)
+			err = r.reopen(in)
 		}
 	case p.flags.has(flagPrivate) && m.path == "": // the runtime may have mounted this very file
 		in.arrived = &arrived{place: p, attrs: m.attrs}
@@ -62,10 +64,21 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	} else if in.made {
 		in.watch = r.watcher.add(in.file, unix.IN_CLOSE_WRITE)
 	}
-	if err := cmp.Or(r.seal(in, false), r.noteFilled(in, false)); err != nil {
-		return err
-	}
 	return in.file.Truncate(m.size)
+}
+
+func (r *Receiver) reopen(in *incoming) error {
+	if in.made {
+		if err := r.withdraw(in); err != nil {
+			return err
+		}
+	}
+	return in.at(func(s spot) (err error) {
+		if in.file, err = s.open(unix.O_WRONLY); err != nil || !in.made {
+			return err
+		}
+		return r.restamp(s, 0)
+	})
 }
 
 // openFresh makes a file, or borrows the machine's.
@@ -90,16 +103,16 @@ func (r *Receiver) openFresh(in *incoming, p *place, s spot, m message) (err err
 				return err
 			}
 		}
-		switch {
-		case borrowed:
+		if borrowed {
 			in.arrived, err = r.borrow(p, s, m, *has)
 			return err
-		case m.path == "": // which has no directory in the region to hide in
-			err = r.setAside(p, s, *has)
-		default:
-			err = r.hide(p, &s, &m)
 		}
-		if err != nil {
+	}
+	if err := r.checkMayAdd(p, s); err != nil {
+		return err
+	} else if in.occupant != nil || p.journalled() && !p.flags.has(flagPartial) {
+		in.withheld = []string{s.path}
+		if err := r.hide(&s, &m); err != nil {
 			return err
 		}
 	}
@@ -273,15 +286,20 @@ func (r *Receiver) closeFile(m message) (err error) {
 	if err := in.at(func(s spot) error {
 		if err := r.checkUndisturbed(in, s, digest(m.offset)); err != nil {
 			return err
-		} else if err := r.finish(in.arrived, s); err != nil {
+		} else if err := r.finish(in.arrived, s); err != nil || len(in.withheld) == 0 {
 			return err
 		}
-		return cmp.Or(r.seal(in, true), r.noteFilled(in, true))
+		return r.seal(in.arrived, s)
 	}); err != nil {
 		return err
 	}
-	if in.occupant != nil && in.name != "" {
-		if err := r.replace(in.place, in.name, *in.occupant); err != nil {
+	if in.occupant != nil {
+		if err := r.displace(in.place, in.name, *in.occupant); err != nil {
+			return err
+		}
+	}
+	for _, path := range in.withheld {
+		if err := atPath(path, r.publish); err != nil {
 			return err
 		}
 	}
@@ -310,5 +328,9 @@ func (r *Receiver) checkUndisturbed(in *incoming, s spot, contents digest) error
 	}
 	spared := in.own.message(opMade, s.path) // as it was when it was opened
 	spared.flags = flagFinal
-	return errors.Join(changedMeanwhile(s.path), r.journal.add(spared))
+	path, err := s.path, r.journal.add(spared)
+	if len(in.withheld) > 0 && in.occupant == nil {
+		path, err = in.withheld[0], errors.Join(err, putBack(r.hidden[in.withheld[0]], in.withheld[0]))
+	}
+	return errors.Join(changedMeanwhile(path), err)
 }

@@ -196,15 +196,18 @@ func unlessDisplaced(err error) error {
 }
 
 func rename(from, to string) error {
-	return atPath(from, func(old spot) error {
-		return atPath(to, func(s spot) error {
-			err := unix.Renameat2(old.dir, old.name, s.dir, s.name, unix.RENAME_NOREPLACE)
-			if _, missing := s.stat(); errors.Is(err, unix.EINVAL) && absent(missing) { // the file system lacks that flag
-				err = unix.Renameat(old.dir, old.name, s.dir, s.name)
-			}
-			return old.failed("rename", err)
-		})
-	})
+	return atPath(from, func(old spot) error { return atPath(to, old.rename) })
+}
+
+// rename replaces nothing.
+func (s spot) rename(to spot) error {
+	err := unix.Renameat2(s.dir, s.name, to.dir, to.name, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) { // the file system lacks that flag
+		if _, missing := to.stat(); absent(missing) {
+			err = unix.Renameat(s.dir, s.name, to.dir, to.name)
+		}
+	}
+	return s.failed("rename", err)
 }
 
 // removeAll fails at a mount, before it has removed anything in there.

@@ -86,7 +86,6 @@ func (p *pass) mirror(names []*name) error {
 			stale[path] = old
 		}
 	}
-	p.plan(names, stale)
 	var parked []*name
 	for _, old := range stale { // a file that was renamed need not be sent again
 		c, key := old.channel, old.key()

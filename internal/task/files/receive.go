@@ -44,7 +44,6 @@ type Receiver struct {
 	hidden   map[string]string   // the paths that files have until they are published, by their own
 	declined map[string]bool     // optional files of which the machine has its own
 	asides   map[uint64]string   // by mount
-	filled   map[fileID]stamp    // the regular files in volumes; zero while one is being written
 	file     *incoming
 	rounds   uint64 // that have ended
 	final    bool   // the present one is the last
@@ -59,6 +58,7 @@ type Receiver struct {
 	unsynced  *syncer
 	windowEnd time.Time
 	adopted   bool // a directory in this round
+	looked    bool // at all processes in this round
 
 	// These are emptied by each round.
 	unchecked map[string]*arrived // directories that may hold more than was sent
@@ -84,15 +84,18 @@ type place struct {
 // stored returns where its files take room.
 func (p *place) stored() string { return cmp.Or(p.upper, p.path) }
 
+// journalled reports whether an abort must take back what has arrived. A runtime keeps a volume that another container names.
+func (p *place) journalled() bool { return p.volume || !p.flags.has(flagPrivate) }
+
 // An arrived file is one that the task has here.
 type arrived struct {
 	place *place
 	rel   string
 	attrs attrs
-	made  bool // among the machine's files, and so in the journal
+	made  bool // in a place that is journalled
 	// borrowed is set for one that the machine had already. It is never written to.
 	borrowed *loan
-	// own is set for any other among the machine's files. Its hard links have the same.
+	// own is set for any other that was made or adopted. Its hard links have the same.
 	own      *product
 	leftover bool // a directory that was as the task left it, before it got new attributes
 	exact    bool // see flagExact
@@ -106,6 +109,7 @@ type product struct {
 	loan
 	contents digest
 	sealed   bool
+	names    []*arrived // that it has had
 }
 
 // A loan is a borrowed file, from before it was compared with the task's.
@@ -116,6 +120,8 @@ type loan struct {
 	settled bool
 }
 
+func (a *arrived) path() string { return filepath.Join(a.place.path, a.rel) }
+
 func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 
 // NewReceiver begins an arrival. It must end with Keep, Discard or Release, or else with [Ledger.Recover].
@@ -123,7 +129,7 @@ func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
 		arrived: map[string]*arrived{}, asides: map[uint64]string{}, needs: map[uint64]need{}, hidden: map[string]string{}, declined: map[string]bool{},
-		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, filled: map[fileID]stamp{}, unsynced: newSyncer(),
+		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
 		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
@@ -156,7 +162,7 @@ func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) er
 	if r.final = final; final {
 		r.unsynced.many = manyFilesInFreeze
 	}
-	r.mounts = sync.OnceValues(readMounts)
+	r.mounts, r.looked = sync.OnceValues(readMounts), false
 	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
 	for {
 		m, err := in.next()
@@ -263,7 +269,7 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	case opAncestor:
 		return r.makeAncestor(p, m)
 	case opExpect:
-		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)), r.notePlan(p, m))
+		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)))
 	case opSame:
 		return r.checkSame(ctx, p, m)
 	case opRemove:
@@ -494,7 +500,7 @@ func (r *Receiver) endRound(final bool) error {
 func (r *Receiver) finishDirs() error {
 	if r.final {
 		for path, a := range r.arrived {
-			if a.exact && a.own != nil { // another may have added to it
+			if a.exact && a.own != nil && !a.place.volume { // another may have added to it
 				r.unchecked[path] = a
 			}
 		}
@@ -572,7 +578,7 @@ func (r *Receiver) checkIntact(path string, a *arrived) error {
 	if a.own != nil {
 		was = &a.own.loan
 	}
-	if was == nil || a.attrs.isSocket() {
+	if was == nil || a.attrs.isSocket() || a.place.volume { // which its runtime may label, or give to the container's user
 		return nil
 	}
 	now, err := lstat(path)
@@ -601,7 +607,7 @@ func (r *Receiver) brought() map[string]likeness {
 	maps.Copy(all, r.earlier)
 	for path, a := range r.arrived {
 		switch {
-		case a.place.flags.letWrite(a.writable):
+		case a.place.volume || a.place.flags.letWrite(a.writable):
 		case a.own != nil && (a.made || a.leftover):
 			all[path] = a.own.likeness
 		case a.borrowed != nil && a.borrowed.likeness == r.left[path]:
@@ -622,9 +628,9 @@ func (r *Receiver) Keep() (err error) {
 	return errors.Join(err, r.journal.end(keep), r.close())
 }
 
-// Discard ends one whose task has not run here. The machine's files are as they were. Private trees are left to their runtime.
+// Discard ends one whose task has not run here. The machine's files are as they were. Other trees than volumes are left to their runtime.
 func (r *Receiver) Discard() error {
-	return errors.Join(r.journal.end(undo), r.emptyVolumes(), r.close())
+	return errors.Join(r.journal.end(undo), r.close())
 }
 
 // Release ends one whose outcome is not known. Its files stay, and [Ledger.Recover] settles them.

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sealName is the extended attribute in which an arrival's regular file has its own last step, until the journal is synced.
-// That reaches the disk with the file, so after a power cut it proves whose the contents are.
+// sealName is the extended attribute in which an arrival's file has its own last step, until the journal is synced.
+// That reaches the disk before the file's name does, so after a power cut it proves whose the file is.
 const sealName = "trusted.perch"
 
 // A seal names its file, since a copy may have taken the attribute along.
@@ -21,18 +21,34 @@ type seal struct {
 
 func sealOf(file stamp, final bool) seal { return seal{file.ino, file.size, file.mtime.Nano(), final} }
 
-// seal comes before a file is written, and again once it is finished. The journal must have that step.
-func (r *Receiver) seal(in *incoming, final bool) error {
-	if !in.made || in.place.disk == nil {
+// seal comes before a file is published. The journal must have that step.
+func (r *Receiver) seal(a *arrived, s spot) error {
+	if a.place.disk == nil {
 		return nil
 	}
-	file := pinOf(int(in.file.Fd()), in.file.Name())
-	value, _ := binary.Append(nil, binary.LittleEndian, sealOf(in.own.stamp, final))
-	if in.own.excuse(file, func() error { return unix.Fsetxattr(file.dir, sealName, value, 0) }) != nil {
+	if s.pinned(a.attrs.kind(), func(file pin, now status) error {
+		value, _ := binary.Append(nil, binary.LittleEndian, sealOf(stampOf(now), true))
+		return a.own.excuse(file, func() error { return unix.Setxattr(file.link, sealName, value, 0) })
+	}) != nil {
 		return r.journal.sync() // which does as well, but slowly
 	}
-	in.own.sealed = true
+	a.own.sealed = true
 	return nil
+}
+
+// makeRoom takes all its attributes from a sealed file, since its own may fit only alone and in their order.
+func (r *Receiver) makeRoom(a *arrived, s spot) error {
+	if err := r.journal.sync(); err != nil {
+		return err
+	}
+	bare := a.attrs
+	bare.xattrs = nil
+	return cmp.Or(a.unseal(s), s.setAttrs(bare))
+}
+
+func (a *arrived) unseal(s spot) error {
+	a.own.sealed = false
+	return s.pinned(a.attrs.kind(), func(file pin, _ status) error { return a.own.excuse(file, file.unseal) })
 }
 
 // excuse keeps a change of seal from looking like an edit. One that another had made before must still show.
@@ -47,8 +63,8 @@ func (p *product) excuse(file pin, change func() error) error {
 }
 
 // seal returns the zero value if a file has none of its own.
-func (s spot) seal() (has seal, err error) {
-	err = s.pinned(unix.S_IFREG, func(file pin, now status) error {
+func (s spot) seal(kind uint32) (has seal, err error) {
+	err = s.pinned(kind, func(file pin, now status) error {
 		value, err := sized(func(b []byte) (int, error) { return unix.Getxattr(file.link, sealName, b) })
 		if _, short := binary.Decode([]byte(value), binary.LittleEndian, &has); short != nil || has.Ino != now.ino {
 			has = seal{}
@@ -72,13 +88,9 @@ func (s pin) unseal() error {
 // unsealAll must follow a sync of the journal and the files.
 func (r *Receiver) unsealAll() (err error) {
 	for _, a := range r.arrived {
-		if a.own == nil || !a.own.sealed {
-			continue
+		if a.own != nil && a.own.sealed {
+			err = cmp.Or(err, unlessDisplaced(a.at(a.unseal)))
 		}
-		a.own.sealed = false
-		err = cmp.Or(err, unlessDisplaced(a.at(func(s spot) error {
-			return s.pinned(unix.S_IFREG, func(file pin, _ status) error { return a.own.excuse(file, file.unseal) })
-		})))
 	}
 	return err
 }

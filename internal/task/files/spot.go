@@ -97,6 +97,9 @@ func openDir(from int, path string, resolve uint64) (int, error) {
 // at calls f with the spot of a clean relative path, which is empty for the root itself.
 func (r root) at(rel string, f func(spot) error) error {
 	path := filepath.Join(r.path, rel)
+	if strings.HasPrefix(rel, "../"+hiddenPrefix) { // the root is hidden for now
+		r.path, rel = path, ""
+	}
 	first, resolve := r.path, uint64(unix.RESOLVE_NO_SYMLINKS)
 	name := filepath.Base(path)
 	if rel == "" && r.detached {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -112,20 +111,6 @@ func TestAPowerCutAtAnyPointIsUndone(t *testing.T) {
 		thisBoot = func() string { return fmt.Sprint(end) }
 		must(t, b.task.Ledger.Recover(false))
 		alike(t, want, contents(t, filepath.Dir(b.dir)))
-	}
-}
-
-func TestAWindowTakesNoFileOfAnothers(t *testing.T) {
-	w := window{end: time.Unix(100, 0)}
-	for _, c := range []struct {
-		born, mtime int64
-		mode        uint32
-		ours        bool
-	}{{99, 99, 0o600, true}, {99, 5, 0o644, true}, {99, 99, 0o644, false}, {101, 5, 0o600, false}, {50, 5, 0o600, false}} {
-		s := status{attrs: attrs{mode: c.mode, uid: uint32(os.Geteuid()), mtime: unix.Timespec{Sec: c.mtime}}, born: unix.Timespec{Sec: c.born}}
-		if w.made(s) != c.ours {
-			t.Errorf("%+v was misjudged", c)
-		}
 	}
 }
 

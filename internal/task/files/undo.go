@@ -89,58 +89,28 @@ func emptyAside(dir string) error {
 func unmake(path string, step message, states map[seal]bool) error {
 	return unlessDisplaced(atPath(path, func(s spot) error {
 		now, err := s.stat()
-		sealed, unread := s.seal()
+		sealed, unread := s.seal(now.kind())
 		if err := cmp.Or(err, unread); err != nil {
 			return err
 		}
 		was, is := step.stamp(), sealOf(stampOf(now), true)
-		ours := stampOf(now).identity() == was.identity() || now.isSocket() || was.ino == 0 && now.size == 0
+		ours := stampOf(now).identity() == was.identity() || now.isSocket() || was.ino == 0 && (now.size == 0 || isHidden(path))
 		last := sealOf(was, step.flags.has(flagFinal))
 		if states != nil && sealed.Ino != 0 {
 			last = sealed
+		} else if states != nil { // a file is written only while it is hidden
+			last.Final = true
 		}
+		last.Final = last.Final && (states == nil || !isHidden(path))
 		if written := now.isRegular() && last.Final && is != last && !states[is]; !ours || now.kind() != was.mode&unix.S_IFMT || written {
 			if !ours || sealed.Ino == 0 {
 				return nil
 			}
-			return s.pinned(unix.S_IFREG, func(file pin, _ status) error { return file.unseal() })
+			return s.pinned(now.kind(), func(file pin, _ status) error { return file.unseal() })
 		}
 		if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
 			return err
 		}
 		return nil
 	}))
-}
-
-// emptyVolumes removes what has arrived in a runtime's volumes, unless another has written to it. The runtime keeps a
-// volume that another container names, even one that was refused its start.
-func (r *Receiver) emptyVolumes() (failed error) {
-	for _, path := range slices.Backward(sortedKeys(r.arrived)) {
-		a := r.arrived[path]
-		if !a.place.volume || a.rel == "" {
-			continue
-		}
-		failed = cmp.Or(failed, unlessDisplaced(a.at(func(s spot) error {
-			now, err := s.stat()
-			if was, ours := r.filled[now.id()]; err != nil || now.kind() != a.attrs.kind() || now.isRegular() && (!ours || was != stamp{} && was != stampOf(now)) {
-				return err
-			} else if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
-				return err
-			}
-			return nil
-		})))
-	}
-	return failed
-}
-
-// noteFilled comes before a volume's file is written, and again once it is finished.
-func (r *Receiver) noteFilled(in *incoming, final bool) error {
-	if !in.place.volume {
-		return nil
-	}
-	now, err := fstat(in.file)
-	if r.filled[now.id()] = (stamp{}); final {
-		r.filled[now.id()] = stampOf(now)
-	}
-	return err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -37,9 +36,14 @@ func (w window) message() message {
 	return message{op: opWindow, path: w.path, other: w.prefix, names: []string{w.boot}, attrs: times}
 }
 
+// hasWindow reports whether a recovery looks at a name.
+func (p *place) hasWindow(rel string) bool {
+	return filepath.IsLocal(rel) && (!p.flags.has(flagPartial) || isHidden(rel))
+}
+
 // openWindow comes before each change to a place.
 func (r *Receiver) openWindow(p *place) error {
-	if p.disk == nil || p.flags.has(flagPrivate) || p.written && time.Until(r.windowEnd) > windowLength/2 {
+	if p.disk == nil || !p.journalled() || p.written && time.Until(r.windowEnd) > windowLength/2 {
 		return nil
 	}
 	p.written, r.windowEnd = true, coarseNow().Add(windowLength)
@@ -58,30 +62,6 @@ func (r *Receiver) openWindow(p *place) error {
 	return r.journal.sync()
 }
 
-// plan tells the target which names a round will make among the machine's files, so that one sync covers them all. They
-// travel in the data of an opExpect, which 0.5 ignores.
-func (p *pass) plan(names []*name, stale map[string]*name) {
-	fresh := map[*channel][]string{}
-	for _, n := range names {
-		if c := n.channel; !c.silent && !c.flags.has(flagPrivate|flagPartial) && (p.names[n.path] == nil || stale[n.path] != nil) {
-			fresh[c] = append(fresh[c], n.rel)
-		}
-	}
-	for c, all := range fresh {
-		for some := range slices.Chunk(all, 1024) {
-			p.put(c, message{op: opExpect, flags: flagFresh, data: []byte(strings.Join(some, "\x00"))})
-		}
-	}
-}
-
-func (r *Receiver) notePlan(p *place, m message) error {
-	if !m.flags.has(flagFresh) || p.disk == nil || p.flags.has(flagPrivate) {
-		return nil
-	}
-	r.windowEnd = time.Time{} // so that the next change waits for a sync
-	return r.journal.add(message{op: opPlanned, other: p.path, names: strings.Split(string(m.data), "\x00")})
-}
-
 // lostWindows returns the last of each region, if the machine has stopped since. Otherwise the journal has every step.
 func lostWindows(steps []message) map[string]window {
 	all, boot := map[string]window{}, thisBoot()
@@ -97,25 +77,15 @@ func (w window) has(t unix.Timespec) bool {
 	return !timeOf(t).After(w.end) && !timeOf(t).Before(w.end.Add(-windowLength))
 }
 
-// made reports whether a file was born in the window as an arrival's are: closed to all others until it has the source's times.
-func (w window) made(s status) bool {
-	unfinished := s.mode&0o077 == 0 && int(s.uid) == os.Geteuid()
-	return w.has(s.born) && (unfinished || timeOf(s.mtime).Before(timeOf(s.born)))
-}
-
-// addLost adds the files whose steps did not reach the disk. One with contents needs a seal, or a name that only a move gives.
+// addLost adds the files whose steps did not reach the disk. Each has a seal, or a name that only a move gives.
 func (w window) addLost(steps []message, made map[string]message) error {
 	// known has the files that the arrival created, unlike those to which it only gave another name.
-	known, creating, planned := map[stamp]bool{}, map[string]bool{}, map[string]bool{}
+	known, creating := map[stamp]bool{}, map[string]bool{}
 	latest := map[stamp]message{}
 	for _, m := range steps {
 		if file := m.stamp().identity(); m.op == opMade {
 			known[file] = known[file] || creating[m.path]
 			creating[m.path], latest[file] = file.ino == 0, m
-		} else if m.op == opPlanned && m.other == w.path {
-			for _, rel := range m.names {
-				planned[rel] = true
-			}
 		}
 	}
 	r := &region{root: root{path: w.path}, flags: flagPrivate} // so that a move's own names are listed
@@ -138,13 +108,12 @@ func (w window) addLost(steps []message, made map[string]message) error {
 			continue
 		}
 		var has seal
-		if err := r.at(e.rel, func(s spot) (err error) { has, err = s.seal(); return err }); unlessDisplaced(err) != nil {
+		if err := r.at(e.rel, func(s spot) (err error) { has, err = s.seal(e.kind()); return err }); unlessDisplaced(err) != nil {
 			return err
 		}
-		meant := e.size == 0 && (len(planned) == 0 || planned[e.rel]) || isMoves(filepath.Base(e.rel)) // a source of 0.5 sends no plan
 		if known[file.identity()] {
 			made[e.path] = latest[file.identity()]
-		} else if has.Ino != 0 && w.has(e.born) || meant && w.made(e.status) {
+		} else if w.has(e.born) && (has.Ino != 0 || isMoves(filepath.Base(e.rel))) {
 			made[e.path] = file.message(opMade, e.path)
 		}
 	}

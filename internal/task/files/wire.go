@@ -27,7 +27,7 @@ const (
 	opAlias                  // the absolute path other must lead to path
 	opRefuse                 // unless it is shared, the move fails for the reason other, with the remedy in names
 	opAncestor               // a directory above it, by its absolute path
-	opExpect                 // the target's own files must include names, and its file system have room for size; see also [pass.plan]
+	opExpect                 // the target's own files must include names, and its file system have room for size
 	opSame                   // its own file must have the SHA-256 in data
 	opRemove
 	opDir
@@ -48,9 +48,9 @@ const (
 
 	opVolumes // names are a program's
 
-	opHidden  // in a journal: the file at path will be renamed to other
-	opWindow  // see [window]
-	opPlanned // in a journal: the only names that may be made in the region at other
+	opHidden // in a journal: the file at path will be renamed to other
+	opWindow // see [window]
+	_        // in an older journal, and ignored
 )
 
 type flags uint16
