@@ -96,7 +96,15 @@ type Assessment struct {
 	OtherDisk uint64
 	// Paths are those that the task needs to itself on its target.
 	Paths []string
+	// Demands come only from a target.
+	Demands []Demand
 }
+
+// A Demand is what a task's files would take of one file system.
+type Demand struct{ Device, Need, Free uint64 }
+
+// MaxDemands fit in the place of Needs.
+const MaxDemands = 16
 
 // AddPaths takes as many as fit in a message, beside the obstacle and its remedy.
 func (a *Assessment) AddPaths(paths []string) {
@@ -188,7 +196,7 @@ func (m *Check) code(c *coder) {
 	u32(c, &m.RunsAt)
 }
 
-// CheckReply answers a Check. A target's Assessment has only an obstacle and its remedy.
+// CheckReply answers a Check. A target's Assessment has only an obstacle, its remedy and demands.
 type CheckReply struct {
 	Nonce uint64
 	// Pending says only that the host is at work on it.
@@ -210,6 +218,13 @@ func (m *CheckReply) code(c *coder) {
 	later(c, func() {
 		varint(c, &m.Assessment.OtherDisk)
 		list(c, &m.Assessment.Paths, detail)
+		later(c, func() {
+			list(c, &m.Assessment.Demands, func(c *coder, d *Demand) {
+				varint(c, &d.Device)
+				varint(c, &d.Need)
+				varint(c, &d.Free)
+			})
+		})
 	})
 }
 

@@ -16,4 +16,4 @@ Another that might not fit beside it waits, and one that certainly does not fit 
 
 **Cost.** Two fields that 0.5 ignores. Nothing in the freeze.
 
-**Still open:** `dry-run-overfills-a-second-disk`. A dry run checks each task against a second disk alone. A target would have to tell the store which of its disks a task needs, and what that has free. No fix was tried.
+A dry run [still checked each task alone](dry-run-overfills-a-second-disk.md).

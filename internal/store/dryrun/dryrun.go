@@ -58,6 +58,7 @@ type run struct {
 type target struct {
 	state.PreviewHost
 	taken   wire.Resources
+	filled  map[uint64]uint64          // what its new tasks take, by file system
 	paths   []string                   // that its new tasks need to themselves
 	replies map[string]wire.CheckReply // by the needs that were asked about
 	silent  bool
@@ -67,7 +68,7 @@ type target struct {
 func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
 	r, all := &run{ask: ask, allowCold: p.AllowCold}, make([]Forecast, len(p.Tasks))
 	for _, h := range p.Targets {
-		r.targets = append(r.targets, &target{PreviewHost: h})
+		r.targets = append(r.targets, &target{PreviewHost: h, filled: make(map[uint64]uint64)})
 	}
 	slices.SortFunc(r.targets, byRank)
 	bySource := make(map[state.HostID][]*Forecast)
@@ -221,7 +222,13 @@ func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (o
 	case reply.Assessment.Pinned() && (!cold || !reply.Assessment.Cold.Possible()):
 		return fmt.Sprintf("on host %q, %s", t.Name, reply.Assessment.Obstacle), reply.Assessment.Remedy, nil
 	case !free.Holds(need):
-		return fmt.Sprintf("host %q has no room: %s", t.Name, free.Lack(need)), "make room, or add a host", nil
+		return t.noRoom(free, need)
+	}
+	for _, d := range reply.Assessment.Demands {
+		free, need := wire.Resources{Disk: d.Free}.Minus(wire.Resources{Disk: t.filled[d.Device]}), wire.Resources{Disk: d.Need}
+		if !free.Holds(need) {
+			return t.noRoom(free, need)
+		}
 	}
 	for _, path := range f.assessment.Paths {
 		if slices.ContainsFunc(t.paths, func(taken string) bool { return within(path, taken) || within(taken, path) }) {
@@ -231,12 +238,19 @@ func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (o
 	return "", "", nil
 }
 
+func (t *target) noRoom(free, need wire.Resources) (obstacle, remedy string, err error) {
+	return fmt.Sprintf("host %q has no room: %s", t.Name, free.Lack(need)), "make room, or add a host", nil
+}
+
 func within(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
 
 // take counts a task on its target.
 func (r *run) take(t *target, f *Forecast) {
 	rest := r.targets[slices.Index(r.targets, t):]
 	t.Load, t.taken, t.paths = t.Load+1, t.taken.Plus(f.assessment.Held()), append(t.paths, f.assessment.Paths...)
+	for _, d := range t.replies[string(f.assessment.Needs)].Assessment.Demands {
+		t.filled[d.Device] += d.Need
+	}
 	ahead, _ := slices.BinarySearchFunc(rest[1:], t, byRank)
 	copy(rest, rest[1:1+ahead])
 	rest[ahead] = t

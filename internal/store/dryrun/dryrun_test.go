@@ -76,6 +76,10 @@ func TestForecasts(t *testing.T) {
 			fleet{tasks: tasks{{Size: wire.Resources{Disk: 9}, OtherDisk: 9}, {Size: wire.Resources{Disk: 9}, OtherDisk: 8}}},
 			[]string{"live", `blocked : host "h3" has no room: it needs 1 B of disk`},
 		},
+		"another disk fills": {
+			fleet{tasks: tasks{plain, plain}, free: ample, to: "h2", arrival: wire.Assessment{Demands: []wire.Demand{{Device: 1, Need: 5, Free: 10}, {Device: 2, Need: 4, Free: 7}}}},
+			[]string{"live", `blocked : host "h2" has no room: it needs 4 B of disk, and 3 B is free`},
+		},
 		"a small task makes room for a checkpoint": {
 			fleet{tasks: tasks{{SourceExtra: memory(100)}, {SourceExtra: memory(101)}, plain}, free: [3]uint64{0, 999, 999}},
 			[]string{"live", `blocked : host "h1" has no room for the checkpoint`, "live"},

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"perch.example/perch/internal/task/headroom"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
@@ -48,22 +49,41 @@ func prependNeeds(inner []byte, engine transit.Engine, needs []transit.Need) []b
 
 var errNeeds = errors.New("cannot read what the task needs of its runtime")
 
+// splitNeeds undoes prependNeeds.
+func splitNeeds(needs []byte) (engine transit.Engine, own, inner []byte, err error) {
+	if len(needs) < needsHead || string(needs[:len(needsMark)]) != needsMark {
+		return engine, nil, needs, nil
+	}
+	i, end := int(needs[needsHead-2]), needsHead+int(needs[needsHead-1])*needSize
+	if i >= len(engines) || end > len(needs) {
+		return engine, nil, nil, errNeeds
+	}
+	return engines[i], needs[needsHead:end], needs[end:], nil
+}
+
 // CheckTarget implements mover.TargetChecker.
 func (m *Mover) CheckTarget(ctx context.Context, t mover.Task, needs []byte) (obstacles []mover.Obstacle, err error) {
-	if len(needs) >= needsHead && string(needs[:len(needsMark)]) == needsMark {
-		engine, end := int(needs[needsHead-2]), needsHead+int(needs[needsHead-1])*needSize
-		if engine >= len(engines) || end > len(needs) {
-			return nil, errNeeds
-		}
+	engine, own, needs, err := splitNeeds(needs)
+	if err != nil {
+		return nil, err
+	} else if own != nil {
 		if err := m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, turn *turn) error {
-			return m.checkNeeds(ctx, m.engine(engines[engine], turn), t, needs[needsHead:end])
+			return m.checkNeeds(ctx, m.engine(engine, turn), t, own)
 		}); err != nil {
 			obstacles = []mover.Obstacle{{Reason: err.Error(), EvenCold: true}}
 		}
-		needs = needs[end:]
 	}
 	more, err := mover.CheckTarget(ctx, m.Inner, t, needs)
 	return append(obstacles, more...), err
+}
+
+// Demands implements headroom.Forecaster.
+func (m *Mover) Demands(needs []byte) ([]headroom.Demand, error) {
+	_, _, needs, err := splitNeeds(needs)
+	if inner, ok := m.Inner.(headroom.Forecaster); ok && err == nil {
+		return inner.Demands(needs)
+	}
+	return nil, err
 }
 
 func (m *Mover) checkNeeds(ctx context.Context, engine Engine, t mover.Task, needs []byte) error {

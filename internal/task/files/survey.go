@@ -155,6 +155,28 @@ func (p *pass) otherDisk(path string) (mount entry, other bool) {
 	return mount, err == nil && ledgerErr == nil && p.mounts.systemOf(s) != p.mounts.systemOf(ledger)
 }
 
+// eachClaim visits those among a survey's needs that this machine does not share, each with its path here.
+func eachClaim(needs []byte, visit func(c claim, path string)) error {
+	if len(needs) == 0 {
+		return nil
+	}
+	boot, err := bootID()
+	r := packed.NewReader(needs)
+	sameKernel := r.Uint() == uint64(crc32.ChecksumIEEE([]byte(boot)))
+	for r.Len() > 0 && r.Err() == nil {
+		c := claim{inode: inode{r.Uint(), r.Uint()}, size: int64(r.Uint()), path: string(r.Blob()), refusal: Obstacle{string(r.Blob()), string(r.Blob())}, room: r.Bool()}
+		path, _ := resolve(c.path)
+		proved, _ := lstat(path)
+		if c.refusal.Reason == "" && !c.room {
+			proved, _ = lstat(filepath.Dir(path))
+		}
+		if r.Err() == nil && (!sameKernel || proved.inode != c.inode) {
+			visit(c, path)
+		}
+	}
+	return errors.Join(err, r.Err())
+}
+
 // CheckTarget returns what on this machine is certainly in the way of the task whose survey had those needs.
 func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 	if len(needs) == 0 {
@@ -163,20 +185,9 @@ func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 	ledger, receiver := task.Ledger, NewReceiver(task)
 	receiver.mounts = sync.OnceValues(readMounts)
 	record, err := ledger.read()
-	boot, bootErr := bootID()
-	r := packed.NewReader(needs)
-	sameKernel := r.Uint() == uint64(crc32.ChecksumIEEE([]byte(boot)))
 	arriving, _ := lstat(string(ledger) + journalSuffix) // then what is there may be its own, from a move that is ending
-	for r.Len() > 0 && r.Err() == nil {
-		c := claim{inode: inode{r.Uint(), r.Uint()}, size: int64(r.Uint()), path: string(r.Blob()), refusal: Obstacle{string(r.Blob()), string(r.Blob())}, room: r.Bool()}
-		path, _ := resolve(c.path)
-		there, missing := lstat(path)
-		proved := there
-		if c.refusal.Reason == "" && !c.room {
-			proved, _ = lstat(filepath.Dir(path))
-		}
-		switch {
-		case r.Err() != nil, sameKernel && proved.inode == c.inode:
+	unread := eachClaim(needs, func(c claim, path string) {
+		switch there, missing := lstat(path); {
 		case c.room:
 			if c.refusal.Remedy != "" {
 				unfit := receiver.foresee(path, []byte(c.refusal.Remedy))
@@ -194,6 +205,29 @@ func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 		case missing == nil && there.size != 0 && there.size != c.size && record.left[path].stamp != stampOf(there) && arriving.mode == 0:
 			obstacles = append(obstacles, occupied(c.path))
 		}
+	})
+	return obstacles, errors.Join(err, unread)
+}
+
+// Demands returns what the task whose survey had those needs would take of this machine's file systems.
+func Demands(needs []byte) (all []headroom.Demand, err error) {
+	mounts, err := readMounts()
+	if err != nil {
+		return nil, err
 	}
-	return obstacles, errors.Join(err, bootErr, r.Err())
+	unread := eachClaim(needs, func(c claim, path string) {
+		if !c.room || c.size == 0 {
+			return
+		}
+		path, there, missing := nearest(path)
+		free, unmeasured := headroom.Disk(path)
+		err = errors.Join(err, missing, unmeasured)
+		device := mounts.systemOf(there)
+		if i := slices.IndexFunc(all, func(d headroom.Demand) bool { return d.Device == device }); i >= 0 {
+			all[i].Need += uint64(c.size)
+		} else {
+			all = append(all, headroom.Demand{Device: device, Need: uint64(c.size), Free: free})
+		}
+	})
+	return all, errors.Join(err, unread)
 }

@@ -70,6 +70,14 @@ func memoryIn(proc string, group cgroup, less margin) (uint64, error) {
 // Disk returns the bytes that may be written under a directory, which need not exist yet.
 func Disk(dir string) (uint64, error) { return diskAt(dir, lessSpare) }
 
+// A Demand is what a task's files would take of one file system.
+type Demand struct{ Device, Need, Free uint64 }
+
+// A Forecaster is a mover that can tell, from the needs in a source's report, which of this machine's file systems the task would fill.
+type Forecaster interface {
+	Demands(needs []byte) ([]Demand, error)
+}
+
 func diskAt(dir string, less margin) (uint64, error) {
 	var disk unix.Statfs_t
 	err := unix.Statfs(dir, &disk)

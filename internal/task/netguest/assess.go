@@ -44,10 +44,19 @@ func (r *Runtime) Assess(ctx context.Context, now time.Time, id addr.ID, peer ad
 
 // AssessArrival implements agent.Assessor.
 func (r *Runtime) AssessArrival(ctx context.Context, _ time.Time, id addr.ID, peer addr.Locator, needs []byte, done agent.Assessed) {
+	var demands []headroom.Demand
 	r.assess(peer, func() (mover.Report, error) {
 		obstacles, err := r.CheckTarget(ctx, id, needs)
+		if m, ok := r.cfg.Mover.(headroom.Forecaster); ok && err == nil {
+			demands, err = m.Demands(needs)
+		}
 		return mover.Report{Obstacles: obstacles, Cold: true}, err
-	}, func(now time.Time, a wire.Assessment, _ error) { done(now, a) })
+	}, func(now time.Time, a wire.Assessment, err error) {
+		for i := 0; err == nil && i < min(len(demands), wire.MaxDemands); i++ {
+			a.Demands = append(a.Demands, wire.Demand(demands[i]))
+		}
+		done(now, a)
+	})
 }
 
 // assess runs a check off the loop.

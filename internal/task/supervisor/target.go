@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/headroom"
 	"perch.example/perch/mover"
 )
 
@@ -30,4 +31,10 @@ func (*Mover) CheckTarget(_ context.Context, t mover.Task, needs []byte) (all []
 		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}
 	return all, err
+}
+
+// Demands implements headroom.Forecaster.
+func (*Mover) Demands(needs []byte) ([]headroom.Demand, error) {
+	needs, _ = criu.CheckProcessor(needs) // of which CheckTarget tells
+	return files.Demands(needs)
 }
