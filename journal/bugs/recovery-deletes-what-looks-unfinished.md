@@ -16,6 +16,6 @@ The guess by mode and times is gone, and so is the list of names that a source s
 | A write lease while a file is written | It holds up readers too, such as a backup. |
 | Keep doubtful files aside | Each power cut would leave half a file for good. |
 
-**Cost.** COST
+**Cost.** A rename for each new name, two for each later write, and a sync of its directory. In three alternating runs of `BenchmarkFreeze` with 10,000 names on an overloaded machine, the first round took 2.7, 11.6 and 3.5 s before, and 4.4, 8.8 and 4.7 s after. The target's last took 50 to 61 ms, and 48 to 83 ms.
 
 **Tests.** `TestARecoveryDeletesOnlyWhatTheArrivalMade` and `TestAFileThatAnotherHasOpenedIsNotWrittenAgain`. Scripts that waited for half a file by its own name now take the hidden one too.
