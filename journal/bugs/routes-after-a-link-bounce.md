@@ -12,4 +12,4 @@ A move copies the two tables with the routes.
 
 **Tests.** `TestRoutesComeBackWithTheLink`, `TestTheNextAgentLeavesDeletedRoutesDeleted` and `TestAddressLabelsAndProxyNeighboursAreCopied`.
 
-**Cost.** A descriptor and a goroutine for each task, and two netlink listings more at each end of a freeze, which were not timed.
+**Cost.** At first [a rack's drain](link-watchers-stall-a-racks-drain.md). Now a goroutine for each task, and two netlink listings more at each end of a freeze, which were not timed.

@@ -3,7 +3,6 @@ package netguest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ type device struct {
 	namespace *os.File     // whatever becomes of its path
 	stack     *ipv4.Stack  // nil if it has no IPv4
 	index     int          // in its namespace, if it has a stack
-	routes    io.Closer    // likewise
+	unkeep    func()       // ends the keeping of its routes, likewise
 	widener   ipv4.Widener // belongs to whoever reads the device
 
 	// These belong to the lane.
@@ -80,8 +79,8 @@ func (d *device) close() error {
 	if d.closed {
 		return nil
 	}
-	if d.closed = true; d.routes != nil {
-		_ = d.routes.Close() // nothing was written to it
+	if d.closed = true; d.unkeep != nil {
+		d.unkeep()
 	}
 	return errors.Join(d.stack.Close(), d.namespace.Close(), unix.Close(d.fd))
 }

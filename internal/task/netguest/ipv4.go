@@ -58,18 +58,20 @@ func (d *device) openStack() error {
 	} else if err := d.aliases.Keep(d.runtime.cfg.Machine.Aliases(d.ID)); err != nil {
 		return err
 	}
-	return netns.Inside(d.namespace, func() (err error) {
-		if d.index, err = d.DeviceIndex(); err != nil {
-			return err
-		} else if d.stack, err = ipv4.Open(d.aliases, d.index); err != nil {
-			return err
+	err := netns.Inside(d.namespace, func() (err error) {
+		if d.index, err = d.DeviceIndex(); err == nil {
+			d.stack, err = ipv4.Open(d.aliases, d.index)
 		}
-		id := d.ID
-		d.routes, err = d.KeepRoutes(d.index, func(err error) {
-			d.runtime.cfg.Logger.Warn("cannot give a task its routes again", "task", id, "error", err)
-		})
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	id := d.ID
+	d.unkeep, err = d.KeepRoutes(d.namespace, d.index, func(err error) {
+		d.runtime.cfg.Logger.Warn("cannot give a task its routes again", "task", id, "error", err)
+	})
+	return err
 }
 
 // read returns IPv4 only if that has no translation.

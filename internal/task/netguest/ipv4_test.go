@@ -396,6 +396,14 @@ func TestRoutesComeBackWithTheLink(t *testing.T) {
 	})
 }
 
+// Each such socket slows every change to any namespace of the machine.
+func TestNoTaskCostsASubscribedNetlinkSocket(t *testing.T) {
+	const subscribed = `awk 'NR > 1 && $2 == 0 && $4 != "00000000"' /proc/self/net/netlink`
+	if sockets := wiredTask(t, self).shell(subscribed); sockets != "" {
+		t.Errorf("its namespace has:\n%s", sockets)
+	}
+}
+
 func TestIPv4RoutesComeBackAfterAnAddressIsRemoved(t *testing.T) {
 	task, _ := wiredPair(t)
 	const routes = "ip -4 route show table all dev perch0; ip -6 route show default"

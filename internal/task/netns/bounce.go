@@ -2,51 +2,54 @@ package netns
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"io"
 	"os"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 // KeepRoutes gives the device its routes again whenever Linux has dropped them: as it went down, or lost its last IPv4
-// address. It must be called in the namespace, with the device's index, and lasts until the result is closed.
-func (a Attachment) KeepRoutes(index int, failed func(error)) (io.Closer, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+// address. It takes the device's namespace and index. That must stay open until stop is called.
+func (a Attachment) KeepRoutes(namespace *os.File, index int, failed func(error)) (stop func(), err error) {
+	k := &routeKeeper{index: index, due: make(chan struct{}, 1)}
+	unsubscribe, err := notices.subscribe(namespace, k)
 	if err != nil {
-		return nil, os.NewSyscallError("socket", err)
+		return nil, err
 	}
-	if err := unix.Bind(fd, &unix.SockaddrNetlink{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR}); err != nil {
-		_ = unix.Close(fd)
-		return nil, os.NewSyscallError("bind", err)
-	}
-	events := os.NewFile(uintptr(fd), "links")
 	go func() {
-		var head [unix.SizeofNlMsghdr + unix.SizeofIfInfomsg]byte // the rest of each is dropped
-		for {
-			_, err := events.Read(head[:])
-			missed := errors.Is(err, unix.ENOBUFS)
-			if err != nil && !missed {
-				return
-			}
-			mend, body := a.routeIfBare, head[unix.SizeofNlMsghdr:]
-			switch kind, link := binary.NativeEndian.Uint16(head[4:]), nl.DeserializeIfInfomsg(body); {
-			case missed:
-			case kind == unix.RTM_NEWLINK && int(link.Index) == index && link.Change&link.Flags&unix.IFF_UP != 0:
-			case kind == unix.RTM_DELADDR && int(nl.DeserializeIfAddrmsg(body).Index) == index:
-				mend = a.routeIPv4IfBare
-			default:
-				continue
+		for range k.due {
+			mend := a.routeIPv4IfBare
+			if k.bounced.Swap(false) {
+				mend = a.routeIfBare
 			}
 			if err := a.withLink(mend); err != nil && !errors.Is(err, ErrNotAttached) {
 				failed(err)
 			}
 		}
 	}()
-	return events, nil
+	return func() { unsubscribe(); close(k.due) }, nil
+}
+
+// A routeKeeper picks out the notices after which a device may lack its routes.
+type routeKeeper struct {
+	index   int
+	due     chan struct{}
+	bounced atomic.Bool // so those of IPv6 may be gone too
+}
+
+func (k *routeKeeper) notify(n *notice) {
+	switch {
+	case n == nil || n.cameUp(k.index):
+		k.bounced.Store(true)
+	case !n.lostAddress(k.index):
+		return
+	}
+	select {
+	case k.due <- struct{}{}:
+	default:
+	}
 }
 
 // routeIfBare routes a device that has been down, or is of an earlier release. Any other keeps a route of the agent's, and lacks only
