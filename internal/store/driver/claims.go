@@ -79,7 +79,7 @@ func (l *leader) clearWay(now time.Time, op *state.RegisterHost) (refusal state.
 			i, c.claimants, c.challenge = len(c.claimants), append(c.claimants, claimant{op.Locator, now}), l.rand.Uint64()|1
 		}
 		silence := busySilence
-		if h.Tasks()+len(h.Moves())+h.Checkpoints() == 0 && h.Uncounted == 0 {
+		if !h.MayLose() {
 			silence = emptySilence
 		}
 		if i < c.answered { // or there is no room to remember it

@@ -40,15 +40,3 @@ func TestADeadlineCountsAllOfALongOutage(t *testing.T) {
 	}
 	known.Fails(t, "deadline-misses-a-long-outage", symptom)
 }
-
-func TestACloneTakesNoTaskFromAPausedMachine(t *testing.T) {
-	r := newRig(t, 2, 1)
-	r.create(3, "h0")
-	r.hosts[0].down = true
-	r.claim("h0", 2000)
-	var symptom error
-	if lost := r.m.Counts().LostTasks; lost > 0 {
-		symptom = fmt.Errorf("%d tasks are lost", lost)
-	}
-	known.Fails(t, "clone-displaces-a-paused-machine", symptom)
-}

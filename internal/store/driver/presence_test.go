@@ -51,6 +51,23 @@ func TestACloneDoesNotDisplaceALiveHost(t *testing.T) {
 	}
 }
 
+func TestACloneTakesNoTaskFromAPausedMachine(t *testing.T) {
+	const elsewhere = 7<<16 | 2000
+	r := newRig(t, 2, 1)
+	r.create(3, "h0")
+	r.hosts[0].down, r.hosts[1].down = true, true
+	if o := r.claim("h0", elsewhere); o.Reason != state.Conflict || r.m.Counts().LostTasks > 0 {
+		t.Fatalf("%+v, with %+v", o, r.m.Counts())
+	}
+	if o := r.claim("h1", elsewhere+1); o.Status != state.Committed {
+		t.Fatalf("a host with nothing to lose: %+v", o)
+	}
+	r.do(&state.SwitchOff{Host: "h0"})
+	if o := r.claim("h0", elsewhere); o.Status != state.Committed {
+		t.Fatalf("once it is off: %+v", o)
+	}
+}
+
 func TestADeadHostsLastReportDoesNotMakeItsSuccessorAClone(t *testing.T) {
 	r := newRig(t, 2, 1)
 	r.create(3, "h0")

@@ -142,7 +142,8 @@ func (op *RegisterHost) amends(m *Machine) bool {
 // InTheWay returns the hosts that alone keep the registration from committing: the one that has its name at
 // another address and, if the name is known, the one that has its address. Either may have rebooted, or may be
 // running, and only the leader can find out which. It returns none if the name is another machine's, or if the host
-// has tasks and the caller is a known clone or cannot be shown to be its machine: no silence makes up for that.
+// has something to lose and the caller cannot be shown to be its machine: no silence makes up for that. A clone has
+// the machine's secret too, so that also takes its IP address.
 func (op *RegisterHost) InTheWay(m *Machine) (hosts []*Host) {
 	h := m.byName[op.Name]
 	if h == nil || h.Incarnation != op.Previous || slices.Contains(m.feed.Routers(), op.Locator) || m.mayRegister(op) != nil {
@@ -150,7 +151,10 @@ func (op *RegisterHost) InTheWay(m *Machine) (hosts []*Host) {
 	}
 	if !h.Off && h.Locator != op.Locator {
 		cloned := slices.Contains(h.Clones, op.Locator) || len(h.Clones) >= maxClones
-		if h.machine != "" && h.machine != op.Machine || (cloned || h.machine == "") && h.Tasks()+len(h.moves) > 0 {
+		switch {
+		case h.machine != "" && h.machine != op.Machine,
+			ipOf(h.Locator) != ipOf(op.Locator) && h.MayLose(),
+			(cloned || h.machine == "") && h.Tasks()+len(h.moves) > 0:
 			return nil
 		}
 		hosts = append(hosts, h)

@@ -125,6 +125,11 @@ func (h *Host) Moves() []*Move { return h.moves }
 // Outgoing returns how many moves off the host are open, those of earlier incarnations included.
 func (h *Host) Outgoing() int { return h.outgoing }
 
+// MayLose reports whether switching the host off could lose a task or a checkpoint.
+func (h *Host) MayLose() bool {
+	return h.Tasks()+len(h.moves)+len(h.checkpoints) > 0 || h.Uncounted != 0
+}
+
 func (h *Host) load() int { return h.Tasks() + h.incoming }
 
 // Resting reports whether the host is silent after a drain called it safe to switch off, which is no fault.
