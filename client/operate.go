@@ -187,6 +187,8 @@ type ReopenRequest struct {
 	// LoseUnclaimed states that the store knows of every host. If no router kept its table, the tasks that no host has
 	// claimed stay unknown until then.
 	LoseUnclaimed bool
+	// The peerings stand if every host has rejoined, and end if none has. Otherwise one of these must say which.
+	KeepPeerings, EndPeerings bool
 }
 
 // Reopen lets a store that has lost history place tasks again, so repeat recent cordons
@@ -199,14 +201,16 @@ func (c *Client) Reopen(ctx context.Context, r ReopenRequest) (lost int, err err
 // Reopened says what a reopening gave up.
 type Reopened struct {
 	Lost int
-	// Notice lists the peerings that were ended because no host remembered them, if any were.
+	// Notice lists the peerings that were ended, if any were.
 	Notice string
 }
 
 // ReopenStore is Reopen with the notice.
 func (c *Client) ReopenStore(ctx context.Context, r ReopenRequest) (Reopened, error) {
 	k := c.newWrite(r.RequestID)
-	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{RequestId: k.requestID, LeaveSilent: r.LeaveSilent, LoseUnclaimed: r.LoseUnclaimed})
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{
+		RequestId: k.requestID, LeaveSilent: r.LeaveSilent, LoseUnclaimed: r.LoseUnclaimed, KeepPeerings: r.KeepPeerings, EndPeerings: r.EndPeerings,
+	})
 	if err != nil {
 		return Reopened{}, err
 	}

@@ -20,4 +20,4 @@ A review of 0.5 listed these. The roles and the causes were checked against the 
 | Writes with no id | `RevokeHost` has one now. `CreateJoinToken` has none. `router remove` is right for the command, though the API takes an id. |
 | Rolling restarts of 0.2 and 0.3, and going back after a restore | The changelog speaks of each release in its own time, and the page on upgrades of today's. |
 
-**One was a bug.** Silence should never lose a task, but a [clone displaces a paused machine](bugs/clone-displaces-a-paused-machine.md). That is open.
+**One was a bug.** Silence should never lose a task, but a [clone displaced a paused machine](bugs/clone-displaces-a-paused-machine.md).

@@ -528,6 +528,9 @@ type ReopenRequest struct {
 	// If no router kept its table, tasks that no host claims stay unknown, since they may run on a host that the backup
 	// lacks. This states that there is no such host. It may also come after the store has been reopened.
 	LoseUnclaimed bool `protobuf:"varint,3,opt,name=lose_unclaimed,json=loseUnclaimed,proto3" json:"lose_unclaimed,omitempty"`
+	// The peerings stand if every host has rejoined, and end if none has. Otherwise one of these two must say which.
+	KeepPeerings bool `protobuf:"varint,4,opt,name=keep_peerings,json=keepPeerings,proto3" json:"keep_peerings,omitempty"`
+	EndPeerings  bool `protobuf:"varint,5,opt,name=end_peerings,json=endPeerings,proto3" json:"end_peerings,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -585,6 +588,20 @@ func (x *ReopenRequest) GetLoseUnclaimed() bool {
 	return false
 }
 
+func (x *ReopenRequest) GetKeepPeerings() bool {
+	if x != nil {
+		return x.KeepPeerings
+	}
+	return false
+}
+
+func (x *ReopenRequest) GetEndPeerings() bool {
+	if x != nil {
+		return x.EndPeerings
+	}
+	return false
+}
+
 func (x *ReopenRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -594,7 +611,7 @@ func (x *ReopenRequest) GetTerm() uint64 {
 
 type ReopenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If it committed, a detail lists the peerings that were ended because no host remembered them.
+	// If it committed, a detail lists the peerings that were ended.
 	Result *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// The tasks that no host had claimed, which are now lost.
 	Lost          uint32 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -928,12 +945,14 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x0efleet_store_id\x18\n" +
 	" \x01(\x04R\ffleetStoreId\x12\x18\n" +
 	"\aserving\x18\b \x01(\bR\aserving\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\"\x8c\x01\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\"\xd4\x01\n" +
 	"\rReopenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\fleave_silent\x18\x02 \x01(\bR\vleaveSilent\x12%\n" +
-	"\x0elose_unclaimed\x18\x03 \x01(\bR\rloseUnclaimed\x12\x12\n" +
+	"\x0elose_unclaimed\x18\x03 \x01(\bR\rloseUnclaimed\x12#\n" +
+	"\rkeep_peerings\x18\x04 \x01(\bR\fkeepPeerings\x12!\n" +
+	"\fend_peerings\x18\x05 \x01(\bR\vendPeerings\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"N\n" +
 	"\x0eReopenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +

@@ -106,7 +106,15 @@ func (w *world) restartDead() {
 }
 
 func (w *world) reopen(leaveSilent bool, patience time.Duration) *call {
-	return w.ask(w.scheduler, &state.Reopen{LeaveSilent: leaveSilent}, patience)
+	op := &state.Reopen{LeaveSilent: leaveSilent}
+	cmd, err := state.NewCommand(state.Key{}, op)
+	if must(err); w.leader() != nil {
+		m := w.leader().core.Machine
+		if _, asked := m.DoubtsPeerings(m.Amend(cmd)); asked {
+			op.Peerings = state.KeepPeerings
+		}
+	}
+	return w.ask(w.scheduler, op, patience)
 }
 
 // untilRejoined is the operator who knows that no other store is running.

@@ -98,6 +98,8 @@ func (a *app) storeReopenCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&request.LeaveSilent, "leave-silent", false, "go on without the hosts that have yet to rejoin; they keep their tasks")
 	cmd.Flags().BoolVar(&request.LoseUnclaimed, "lose-unclaimed", false, "state that the store lacks no host")
+	cmd.Flags().BoolVar(&request.KeepPeerings, "keep-peerings", false, "state that the listed peerings still stand, if not every host can say")
+	cmd.Flags().BoolVar(&request.EndPeerings, "end-peerings", false, "end every peering, and list them")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		reopened, err := s.ReopenStore(ctx, request)
 		if err != nil {

@@ -61,9 +61,18 @@ func (s service) census() *perchv1.Census {
 }
 
 func (s service) Reopen(ctx context.Context, call *connect.Request[perchv1.ReopenRequest]) (*connect.Response[perchv1.ReopenResponse], error) {
+	op := &state.Reopen{LeaveSilent: call.Msg.LeaveSilent, LoseUnclaimed: call.Msg.LoseUnclaimed}
+	switch {
+	case call.Msg.KeepPeerings && call.Msg.EndPeerings:
+		return nil, invalid(errors.New("the peerings cannot be both kept and ended"))
+	case call.Msg.KeepPeerings:
+		op.Peerings = state.KeepPeerings
+	case call.Msg.EndPeerings:
+		op.Peerings = state.EndPeerings
+	}
 	res := new(perchv1.ReopenResponse)
 	var err error
-	res.Result, err = s.write(ctx, call.Msg, &state.Reopen{LeaveSilent: call.Msg.LeaveSilent, LoseUnclaimed: call.Msg.LoseUnclaimed}, func(m *state.Machine, o state.Outcome) {
+	res.Result, err = s.write(ctx, call.Msg, op, func(m *state.Machine, o state.Outcome) {
 		res.Lost = cmp.Or(o.Count, uint32(m.Counts().LostTasks)) // the store may have been open already
 	})
 	return respond(res, err)

@@ -1,4 +1,4 @@
-# Reopening took a nameless tenant for the default one (open at cluster version 0.5)
+# Reopening took a nameless tenant for the default one
 
 **Found by** an independent test of the store's fixes. The crash was caused by [ending the peerings that no host remembers](restored-store-joined-tenants.md).
 
@@ -7,6 +7,8 @@
 
 **Cause.** Hosts know a peering by its tenants' numbers. A number without a name was read as the empty name, which is the default tenant's.
 
-**Fix.** Such a tenant is shown by its number, and the leader proposes nothing for it. The note lists the peerings that remain apart from those that ended. See `TestReopeningTakesNoNamelessTenantForTheDefault`.
+**Fix.** Such a tenant is shown by its number, and the leader proposes nothing for it. See `TestReopeningTakesNoNamelessTenantForTheDefault`.
 
-**What is left.** The log of 0.5 can end a peering only by its names, so until the upgrade is finished the operator must end it. `reopen-ends-the-wrong-peering` is expected to fail.
+**At cluster version 0.5** the log can end a peering only by its names. At first the store reopened all the same, and listed the peering for the operator to end, so it came back meanwhile.
+Now it stays closed until the upgrade is finished, or the operator keeps the peerings. Both scripts follow that advice.
+Searching for another name with the same 32 bits would need no upgrade, and was dropped on paper: it takes about 2^32 rounds of SHA-256 for each tenant.

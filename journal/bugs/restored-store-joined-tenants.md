@@ -12,9 +12,7 @@
 **Rejected on paper.** Refusing the awaited host once it shows the collision is too late, since its tasks send before it rejoins.
 
 **Cost.** After the whole fleet has rebooted and the store is restored or vouched for, the peerings must be made again.
-A host that had not confirmed an unpeering still vouches for the old set, if it is the only one to rejoin. That is open as stale-host-revives-an-ended-peering, and
-`TestAHostThatMissedAnUnpeeringRevivesNoPeering` is expected to fail. Demanding every host's word would end all peerings whenever one had rebooted.
-No rule can do better in that test: every node that is left has the same bytes as if the unpeering had never been asked for, and then the peering must stand. `perch tenant unpeer` names such a host as unconfirmed.
+The word of one host was [not enough](stale-host-revives-an-ended-peering.md).
 
 **The first fix had four faults**, which an independent test of it found.
 

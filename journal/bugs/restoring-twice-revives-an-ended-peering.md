@@ -1,4 +1,4 @@
-# Restoring twice revives an ended peering (open)
+# Restoring twice revived an ended peering
 
 **Found by** an independent test of [the fix for one restore](restored-store-joined-tenants.md). 0.5 has it too.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Any host that rejoins counts as bearing the peerings out, even one whose empty set the first closed store never filled.
 
-No fix was tried. `restoring-twice-revives-an-ended-peering` is expected to fail.
+**Fix.** A host that was never given a set is [no witness](stale-host-revives-an-ended-peering.md). That costs nothing more.
+
+**Tests.** `restoring-twice-revives-an-ended-peering` and `TestHostsThatWereNeverGivenThePeeringsBearNoneOut`.

@@ -40,6 +40,8 @@ func (l *leader) vet(now time.Time, c *call) bool {
 		refusal, decided = state.Refusal(state.Conflict, "%v belongs to a replica", at), false
 	} else if op, registers := c.cmd.Op().(*state.RegisterHost); registers {
 		refusal, decided = l.clearWay(now, op)
+	} else if doubt, doubted := l.m.DoubtsPeerings(c.cmd); doubted {
+		refusal, decided = doubt, false
 	} else if doubt, doubted := l.m.DoubtsTenant(c.cmd.Op()); doubted {
 		refusal, decided = doubt, false
 	}

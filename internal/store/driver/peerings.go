@@ -13,7 +13,7 @@ func reopens(op state.Op) bool {
 
 // reopen proposes a Reopen, and right behind it the end of the peerings that it cannot end. A store that stays closed refuses those.
 func (l *leader) reopen(c *call) {
-	unpeerings, notice := l.m.Unpeerings()
+	unpeerings, notice := c.cmd.Op().(*state.Reopen).Unpeerings(l.m)
 	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) {
 		if o.Status == state.Committed && notice != "" {
 			o.Detail = notice

@@ -9,11 +9,29 @@ import (
 	"perch.example/perch/internal/mapping/peering"
 )
 
-// attested is the timeline on which a host of the lost history has borne out a closed store's peerings, or 0. Only a
-// leader acts on it, so it has no share of the digest, and a snapshot of an earlier edition may lack it.
+// Any one host of the lost history may be the only one to have heard that a peering ended. So a closed store's
+// peerings stand on the word of them all, or of an operator.
+
+// attested is a closed store's timeline plus its witnesses. Only a leader acts on it, so it has no share of the digest.
+// A snapshot of an earlier edition lacks it, which leaves the peerings in doubt.
 type attested addr.Revision
 
-func freezeAttested(m *Machine) section { return new(m.attested) }
+// witnesses says which hosts have shown the store their peerings. The numbers are part of the stored format.
+type witnesses addr.Revision
+
+const (
+	someWitnesses witnesses = iota
+	noWitnessYet            // and none has been given up
+	everyWitness            // but for those that are still awaited
+	noWitness
+)
+
+func freezeAttested(m *Machine) section {
+	if len(m.tenancy.peerings.Pairs) == 0 {
+		return new(attested)
+	}
+	return new(m.attested)
+}
 
 func (a *attested) code(c *codec) { number(c, a) }
 
@@ -22,52 +40,117 @@ func (a *attested) install(m *Machine) error {
 	return nil
 }
 
-// peeringsInDoubt reports whether a closed store has peerings that no host of the lost history has borne out.
-func (m *Machine) peeringsInDoubt() bool {
+func (m *Machine) witnesses() witnesses {
+	if at := addr.Revision(m.attested); at >= m.Timeline() {
+		return min(witnesses(at-m.Timeline()), noWitness)
+	}
+	return noWitness
+}
+
+func (m *Machine) setWitnesses(w witnesses) {
+	if m.attested = 0; m.Closed() && w != noWitness {
+		m.attested = attested(m.Timeline()) + attested(w)
+	}
+}
+
+// hearWitness notes the peerings of a host that rejoins. One that was never given any bears nothing out.
+func (m *Machine) hearWitness(s peering.Set) {
+	switch w := m.witnesses(); {
+	case s.Version == 0:
+		m.missWitness()
+	case w == noWitnessYet:
+		m.setWitnesses(everyWitness)
+	case w == noWitness:
+		m.setWitnesses(someWitnesses)
+	}
+}
+
+// missWitness notes that the store will never learn which peerings some host had.
+func (m *Machine) missWitness() {
+	switch m.witnesses() {
+	case noWitnessYet:
+		m.setWitnesses(noWitness)
+	case everyWitness:
+		m.setWitnesses(someWitnesses)
+	case someWitnesses, noWitness:
+	}
+}
+
+// A PeeringsFate is what a reopening does with the peerings.
+type PeeringsFate uint8
+
+// Unless an operator chooses, they are kept if every host has shown its own, and ended if none has.
+const (
+	PeeringsUndecided PeeringsFate = iota
+	KeepPeerings
+	EndPeerings
+)
+
+func (op *Reopen) fate(m *Machine) PeeringsFate {
 	rejoined := func(h *Host) bool { return !h.Off && h.Uncounted == 0 && h.Incarnation < uint64(m.Timeline()) }
-	return m.Closed() && len(m.tenancy.peerings.Pairs) > 0 && m.attested != attested(m.Timeline()) && !slices.ContainsFunc(m.hosts, rejoined)
+	switch w := m.witnesses(); {
+	case !m.Closed() || len(m.tenancy.peerings.Pairs) == 0:
+		return KeepPeerings
+	case op.Peerings != PeeringsUndecided:
+		return op.Peerings
+	case w == everyWitness && m.uncounted == 0:
+		return KeepPeerings
+	case w == noWitness && m.edition < edition4 && slices.ContainsFunc(m.hosts, rejoined): // a snapshot may have dropped its word
+	case w == noWitness || w == noWitnessYet && (op.LeaveSilent || m.uncounted == 0):
+		return EndPeerings
+	}
+	return PeeringsUndecided
+}
+
+// DoubtsPeerings refuses a reopening that could bring an ended peering back.
+func (m *Machine) DoubtsPeerings(c Command) (refusal Outcome, doubted bool) {
+	op, reopens := c.op.(*Reopen)
+	if !reopens {
+		return refusal, false
+	}
+	switch ops, _ := op.Unpeerings(m); {
+	case op.fate(m) == KeepPeerings:
+	case m.uncounted > 0 && !op.LeaveSilent:
+		return m.stillAwaited(), true
+	case op.fate(m) == PeeringsUndecided:
+		return Refusal(WrongState, "a host that has not rejoined may have heard that a peering ended; "+
+			"check `perch tenant peerings`, and reopen with --keep-peerings or --end-peerings"), true
+	case !c.Amended() && len(ops) < len(m.tenancy.peerings.Pairs):
+		return Refusal(WrongState, "the peerings are to end, and the store cannot end one with a tenant whose name it has lost; "+
+			"run `perch upgrade finish` first, or reopen with --keep-peerings and use `perch tenant unpeer`"), true
+	}
+	return refusal, false
 }
 
 // Unpeerings returns the operations that must follow a Reopen which is not amended, and what to tell the operator.
 // An operation needs both tenants' names, and hosts tell a restored store only their numbers.
-func (m *Machine) Unpeerings() (ops []*SetPeering, notice string) {
-	if !m.peeringsInDoubt() {
+func (op *Reopen) Unpeerings(m *Machine) (ops []*SetPeering, notice string) {
+	if op.fate(m) != EndPeerings {
 		return nil, ""
 	}
-	var ended, left []peering.Pair
 	for _, pair := range m.tenancy.peerings.Pairs {
 		first, second := pair.Tenants()
 		a, knowsA := m.TenantNamed(first)
 		b, knowsB := m.TenantNamed(second)
 		if knowsA && knowsB {
-			ops, ended = append(ops, &SetPeering{A: a, B: b}), append(ended, pair)
-		} else {
-			left = append(left, pair)
+			ops = append(ops, &SetPeering{A: a, B: b})
 		}
 	}
-	return ops, m.peeringsNotice(ended, left)
+	return ops, m.peeringsNotice()
 }
 
-func (m *Machine) peeringsNotice(ended, left []peering.Pair) string {
-	var parts []string
-	tell := func(fate string, pairs []peering.Pair) {
-		var names []string
-		for _, pair := range pairs {
-			a, b := pair.Tenants()
-			names = append(names, m.TenantText(a)+" with "+m.TenantText(b))
-		}
-		if names != nil {
-			parts = append(parts, "no host remembers whether these peerings still stood, "+fate+": "+strings.Join(names, ", "))
-		}
+func (m *Machine) peeringsNotice() string {
+	var names []string
+	for _, pair := range m.tenancy.peerings.Pairs {
+		a, b := pair.Tenants()
+		names = append(names, m.TenantText(a)+" with "+m.TenantText(b))
 	}
-	tell("so they are ended; make those that you want again with `perch tenant peer`", ended)
-	tell("but they remain, since the store lacks a tenant's name; end those that you do not want with `perch tenant unpeer`", left)
-	return strings.Join(parts, "; and ")
+	return "these peerings may not have stood, so they are ended; make those that you want again with `perch tenant peer`: " + strings.Join(names, ", ")
 }
 
 // endPeerings ends them all, under a version that outranks any that a host may yet bring, and says which they were.
 func (m *Machine) endPeerings() (notice string) {
-	notice = m.peeringsNotice(m.tenancy.peerings.Pairs, nil)
+	notice = m.peeringsNotice()
 	m.setPeerings(peering.Set{Version: m.change(feed.PeeringsChanged, 0, 0, 0).Version})
 	return notice
 }

@@ -16,7 +16,11 @@ func TestReopeningTakesNoNamelessTenantForTheDefault(t *testing.T) {
 		known := lost.Peerings()
 		lost.setPeerings(known.With(peering.Change(peering.PairOf(wire.TenantOf("nameless"), wire.TenantOf(other)), true, known.Version+1)))
 		w := lost.branch(0)
-		ops, notice := w.Unpeerings()
+		w.register(0)
+		if !w.doubts(new(Reopen), false) || w.doubts(new(Reopen), true) {
+			t.Errorf("beside %v, the store must reopen just if it can end every peering", other)
+		}
+		ops, notice := new(Reopen).Unpeerings(w.Machine)
 		if len(ops) != 1 || min(ops[0].A, ops[0].B) != "a" || max(ops[0].A, ops[0].B) != "b" {
 			t.Errorf("beside %v, %d peerings are ended, and not just that of a and b", other, len(ops))
 		}
@@ -25,5 +29,75 @@ func TestReopeningTakesNoNamelessTenantForTheDefault(t *testing.T) {
 				t.Errorf("beside %v, the operator is told: %s", other, said)
 			}
 		}
+	}
+}
+
+// doubts reports whether a leader would refuse the reopening.
+func (w *world) doubts(op *Reopen, mayAmend bool) bool {
+	c, err := NewCommand(Key{}, op)
+	if err != nil {
+		w.t.Fatalf("%v", err)
+	} else if mayAmend {
+		c = w.Amend(c)
+	}
+	_, doubted := w.DoubtsPeerings(c)
+	return doubted
+}
+
+// restoredWithPeeredHosts returns a closed store of two hosts, and a function that has one rejoin with some peerings.
+func restoredWithPeeredHosts(t *testing.T) (w *world, rejoin func(int, peering.Set)) {
+	lost := newWorld(t, 2)
+	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+	w = lost.branch(0)
+	w.amending = true
+	return w, func(i int, s peering.Set) {
+		account := lost.account(i)
+		account.Peerings = s
+		w.rejoin(locator(i), account)
+	}
+}
+
+func TestAHostThatMissedAnUnpeeringRevivesNoPeering(t *testing.T) {
+	for other, fault := range map[string]func(*world){
+		"rebooted": func(w *world) { w.register(1) },
+		"off":      func(w *world) { w.must(&SwitchOff{Host: name(1)}, Committed) },
+		"silent":   func(*world) {},
+	} {
+		for word, left := range map[PeeringsFate]int{KeepPeerings: 1, EndPeerings: 0} {
+			w, rejoin := restoredWithPeeredHosts(t)
+			rejoin(0, w.Peerings())
+			fault(w)
+			op := &Reopen{LeaveSilent: true, Peerings: word}
+			if !w.doubts(&Reopen{LeaveSilent: true}, true) || w.doubts(op, true) {
+				t.Errorf("with the other host %s, it must take an operator's word", other)
+			}
+			if w.must(op, Committed); len(w.Peerings().Pairs) != left {
+				t.Errorf("with the other host %s, word %d leaves %v", other, word, w.Peerings())
+			}
+		}
+	}
+}
+
+func TestPeeringsStandOnEveryHostsWord(t *testing.T) {
+	w, rejoin := restoredWithPeeredHosts(t)
+	for i := range 2 {
+		rejoin(i, w.Peerings())
+		w.register(i)
+	}
+	if w.doubts(new(Reopen), true) {
+		t.Error("it is refused")
+	}
+	if w.must(new(Reopen), Committed); len(w.Peerings().Pairs) != 1 {
+		t.Error("the peering is gone")
+	}
+}
+
+func TestHostsThatWereNeverGivenThePeeringsBearNoneOut(t *testing.T) {
+	w, rejoin := restoredWithPeeredHosts(t)
+	for i := range 2 {
+		rejoin(i, peering.Set{})
+	}
+	if w.must(new(Reopen), Committed); len(w.Peerings().Pairs) != 0 {
+		t.Error("the tenants are peered again")
 	}
 }

@@ -96,6 +96,9 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	}
 	var lost uint32
 	newcomer := h == nil || h.Retired
+	if newcomer && m.recovery.unlisted { // it may be of the lost history
+		m.missWitness()
+	}
 	joinsRack := newcomer || h.Rack != op.Rack
 	if h == nil {
 		h = &Host{Name: op.Name, Rack: op.Rack, Off: true}

@@ -179,6 +179,7 @@ func (m *Machine) edit(h *Host, change func()) {
 		m.noteGone(h)
 		if h.Uncounted != 0 {
 			h.giveUpUncounted()
+			m.missWitness()
 		}
 	}
 	m.index(h)

@@ -19,20 +19,6 @@ func TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt(t *testing.T) {
 	known.Fails(t, "restore-admits-a-revoked-machine-until-a-receipt", symptom)
 }
 
-func TestAHostThatMissedAnUnpeeringRevivesNoPeering(t *testing.T) {
-	lost := newWorld(t, 1)
-	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
-	w, stale := lost.branch(0), lost.account(0)
-	stale.Peerings, w.amending = lost.Peerings(), true
-	lost.must(&SetPeering{A: "a", B: "b"}, Committed)
-	w.rejoin(locator(0), stale)
-	var symptom error
-	if w.must(&Reopen{}, Committed); len(w.Peerings().Pairs) > 0 {
-		symptom = errors.New("the tenants are peered again")
-	}
-	known.Fails(t, "stale-host-revives-an-ended-peering", symptom)
-}
-
 func TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped(t *testing.T) {
 	e := changedOverBesideAGateway(t)
 	var symptom error

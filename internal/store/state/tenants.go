@@ -217,9 +217,7 @@ func (m *Machine) adoptPeerings(s peering.Set) {
 		m.setPeerings(s)
 		m.tellPeerings(m.hosts...)
 	}
-	if m.Closed() && len(m.tenancy.peerings.Pairs) > 0 {
-		m.attested = attested(m.Timeline())
-	}
+	m.hearWitness(s)
 }
 
 // MayLackPeerings reports whether a host that has applied so many orders may have others than the store.

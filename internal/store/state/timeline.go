@@ -124,6 +124,7 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 	m.noteReleases(released)
 	m.endInvitations()
 	m.doubtPeerings(committed)
+	m.setWitnesses(noWitnessYet)
 	for _, at := range slices.Concat(op.Hosts, doubted) {
 		m.await(at)
 	}
@@ -209,6 +210,8 @@ type Reopen struct {
 	LeaveSilent bool
 	// LoseUnclaimed states that the store knows of every host, if no router could.
 	LoseUnclaimed bool
+	// Peerings is for the leader alone. The log has only what follows from it: a mark, or unpeerings.
+	Peerings PeeringsFate
 }
 
 func (*Reopen) opcode() opcode { return opReopen }
@@ -224,8 +227,7 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 		return Outcome{Status: Committed}
 	}
 	if m.uncounted > 0 && !op.LeaveSilent {
-		return Refusal(WrongState, "%d of the hosts have yet to rejoin, such as %q; wait for them, state that they are off, or reopen with --leave-silent",
-			m.uncounted, m.Uncounted()[0].Name)
+		return m.stillAwaited()
 	}
 	o := Outcome{Status: Committed}
 	if m.amended && m.Closed() && len(m.tenancy.peerings.Pairs) > 0 {
@@ -247,7 +249,12 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 	return o
 }
 
-func (*Reopen) amends(m *Machine) bool { return m.edition >= edition4 && m.peeringsInDoubt() }
+func (op *Reopen) amends(m *Machine) bool { return m.edition >= edition4 && op.fate(m) == EndPeerings }
+
+func (m *Machine) stillAwaited() Outcome {
+	return Refusal(WrongState, "%d of the hosts have yet to rejoin, such as %q; wait for them, state that they are off, or reopen with --leave-silent",
+		m.uncounted, m.Uncounted()[0].Name)
+}
 
 // countUnknown comes before each change. The unknown tasks are counted from the reopening on, after which they only dwindle.
 func (m *Machine) countUnknown(c feed.Change) {

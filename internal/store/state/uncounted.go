@@ -162,9 +162,11 @@ func (m *Machine) admit(listed *Host, found *census.Host) *Host {
 		m.changeHost(feed.HostFound, h, at)
 		m.edit(h, func() { h.Incarnation, h.machine, h.Clones = found.Incarnation, "", nil })
 	default:
+		witnesses := m.witnesses()
 		if m.vacate(listed); rival {
 			m.switchOff(h)
 		}
+		m.setWitnesses(witnesses) // this host has succeeded those, and speaks for them
 		h = m.list(found.Name, at, found.Incarnation, timeline)
 	}
 	m.edit(h, func() {
