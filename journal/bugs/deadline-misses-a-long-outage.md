@@ -12,5 +12,6 @@ a drain with a deadline of 70 s took 86 s before and 65 s after (`deadline-misse
 **After a reboot** the replica has the same disk and clocks, whether the outage was long or its clock came back ahead. Routers that ran throughout could tell, which was not built.
 `TestADeadlineCountsAllOfALongOutage` is expected to fail.
 
-**If a restart ends an outage,** the time for which the replicas ran without a leader is lost too, since the saved uptime dates the crash and not the last batch. An independent test cut them off from each other for 50 s,
-and a drain with a deadline of 70 s took 85 s. No fix was tried. `deadline-misses-an-outage-that-a-restart-ends` is expected to fail.
+**Fixed where a restart ends an outage.** The time for which the replicas had run without a leader was lost too, since the saved uptime dated the crash. An independent test cut them off from each other for 50 s,
+and a drain with a deadline of 70 s took 85 s. A replica now also saves its uptime as of its last leader, in the same file, which earlier builds still read.
+See `TestDowntimeBeginsWithTheLastLeader` and `deadline-misses-an-outage-that-a-restart-ends`.

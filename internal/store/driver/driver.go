@@ -36,7 +36,7 @@ type Config struct {
 	SendRetired func(to addr.Locator, fence *wire.Orders)
 	// HasEarlierBuild, if set, reports whether some replica lacks what cluster version 0.6 gained after its first build.
 	HasEarlierBuild func() bool
-	// Downtime, if set, returns for how long the replica is known to have been down before this run.
+	// Downtime, if set, returns for how long the replica is known to have been down or leaderless before this run.
 	Downtime func() time.Duration
 	Rand     *rand.Rand
 	Logger   *slog.Logger // nil discards

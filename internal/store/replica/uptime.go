@@ -32,6 +32,8 @@ const (
 	uptimesSavedEvery = 10 * time.Second
 	// uptimesField is a field of Raft's message that Raft does not have, so earlier releases pass over it.
 	uptimesField protowire.Number = 1000
+	// ledID is no member's. The saved uptimes end with uptimes.led under it, which earlier builds take for a bound and never use.
+	ledID = math.MaxUint64
 )
 
 // An uptime is the least that the machine of a member id has been running for. An id lasts for one boot at most.
@@ -52,11 +54,13 @@ func (b uptimeBound) by(now time.Duration) uptime {
 }
 
 type uptimes struct {
-	bounds   []uptimeBound
-	nextSave time.Duration
-	saving   bool
-	downtime time.Duration
-	untold   []addr.Locator // the replicas whose last message had none
+	bounds    []uptimeBound
+	nextSave  time.Duration
+	saving    bool
+	hadLeader bool          // since the last save
+	led       time.Duration // this machine's, when the replica last knew a leader, or first ran
+	downtime  time.Duration
+	untold    []addr.Locator // the replicas whose last message had none
 }
 
 func appendUptimes(b []byte, all []uptime) []byte {
@@ -137,14 +141,18 @@ func (c *Core) rejoinStopped(lost time.Duration) {
 	c.takeFreshID(running)
 }
 
-// saveUptimes keeps the bounds through a crash, which is one way to lag. They also date the crash.
+// saveUptimes keeps the bounds through a crash, which is one way to lag. They also date the start of an outage.
 func (c *Core) saveUptimes() {
 	u := &c.uptimes
+	u.hadLeader = u.hadLeader || c.lead != raft.None
 	if c.cfg.Uptime == nil || u.saving || c.clock < u.nextSave {
 		return
 	}
+	if u.hadLeader {
+		u.led, u.hadLeader = c.cfg.Uptime(), false
+	}
 	u.saving, u.nextSave = true, c.clock+uptimesSavedEvery
-	note := appendUptimes(nil, c.knownUptimes())
+	note := appendUptimes(nil, append(c.knownUptimes(), uptime{ledID, u.led}))
 	c.background(func() error { return wal.SaveUptimes(c.cfg.Runtime, c.cfg.Boot, note) }, func(err error) {
 		if u.saving = false; err != nil {
 			c.logger.Warn("cannot save the other replicas' uptimes", "error", err)
@@ -156,6 +164,8 @@ func (c *Core) loadUptimes() error {
 	if c.cfg.Uptime == nil {
 		return nil
 	}
+	u := &c.uptimes
+	u.led = c.cfg.Uptime()
 	note, err := wal.LoadUptimes(c.cfg.Runtime, c.cfg.Boot)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -165,15 +175,19 @@ func (c *Core) loadUptimes() error {
 		return fmt.Errorf("read the other replicas' uptimes: %w", err)
 	}
 	if len(all) > 0 {
-		c.uptimes.downtime = max(c.cfg.Uptime()-all[0].least-uptimesSavedEvery, 0)
+		u.led = all[0].least
+		if last := len(all) - 1; all[last].id == ledID {
+			u.led, all = all[last].least, all[:last]
+		}
+		u.downtime = max(c.cfg.Uptime()-u.led-uptimesSavedEvery, 0)
 	}
 	for i := 1; i < len(all); i++ {
-		c.uptimes.bounds = append(c.uptimes.bounds, uptimeBound{all[i], all[0].least})
+		u.bounds = append(u.bounds, uptimeBound{all[i], all[0].least})
 	}
 	return nil
 }
 
-// Downtime returns for how long the replica was down before this run, at least. It is zero after a reboot.
+// Downtime returns for how long the replica was down or leaderless before this run, at least. It is zero after a reboot.
 func (c *Core) Downtime() time.Duration { return c.uptimes.downtime }
 
 func (c *Core) noteBuild(from addr.Locator, m *raftMessage) {

@@ -96,6 +96,21 @@ func TestARestartedReplicaKnowsItsDowntime(t *testing.T) {
 	}
 }
 
+func TestDowntimeBeginsWithTheLastLeader(t *testing.T) {
+	w, leader, followers := timedWorld(t)
+	w.run(time.Minute)
+	crash(leader)
+	crash(followers[1])
+	for range 2 {
+		w.run(time.Minute)
+		crash(followers[0])
+		start(followers[0])
+	}
+	if down := followers[0].Downtime(); down < 2*time.Minute-3*uptimesSavedEvery || down > 2*time.Minute {
+		t.Errorf("it had no leader for 2 minutes, and not %v", down)
+	}
+}
+
 func TestAFollowerLearnsOfAnothersUpgradeFromTheLeader(t *testing.T) {
 	w, leader, followers := timedWorld(t)
 	upgraded, _ := leader.roster.Find(followers[1].Core.saved.ID)
