@@ -18,6 +18,8 @@ const (
 	maxEntries = 250_000 // of all lists together
 	maxValue   = 4 << 10 // bytes of one string or number, as sent
 	maxDepth   = 16
+	// keyReceipt may be longer. The store wrote it, no error quotes it, and a node that cannot show it gets no new key.
+	keyReceipt protoreflect.FullName = "perch.v1.FetchKeysRequest.receipt"
 )
 
 var (
@@ -119,7 +121,7 @@ func (s *scale) weighField(field protoreflect.FieldDescriptor, value []byte, dep
 			return err
 		}
 	case protoreflect.StringKind, protoreflect.BytesKind:
-		if len(value) > maxValue {
+		if len(value) > maxValue && field.FullName() != keyReceipt {
 			return errLongValue
 		}
 	default:

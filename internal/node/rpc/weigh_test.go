@@ -79,6 +79,13 @@ func TestLargestBulkRequestIsTaken(t *testing.T) {
 	})
 }
 
+func TestAReceiptOfManyRevocationsIsTaken(t *testing.T) {
+	body := must(proto.Marshal(&perchv1.FetchKeysRequest{Receipt: make([]byte, 64*300)}))
+	if err := new(scale).weigh(body, "application/proto", requestType(perchv1.StoreServiceFetchKeysProcedure)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryPublicProcedureCanBeWeighed(t *testing.T) {
 	for path := range access {
 		if requestType(path) == nil {
