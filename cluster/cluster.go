@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/node/grant"
 	"perch.example/perch/internal/wire"
 )
 
@@ -90,7 +91,22 @@ func (c *Cluster) fileKeys() ([]Key, error) {
 // RetiredKeys returns the last few datagram keys that have been replaced. They prove nothing any more.
 func (c *Cluster) RetiredKeys() []Key {
 	now := c.keyring.Load()
-	return c.Grant().Retired(now.keys, now.retired)
+	return c.Grant().Retired(now.keys, now.retired[:min(len(now.retired), keptRetired)])
+}
+
+// drawnKeys bounds what DrawEarlierKeys returns.
+const drawnKeys = 16
+
+// DrawEarlierKeys returns a few of the keys from before RetiredKeys, at random, since there is no bound on their number.
+func (c *Cluster) DrawEarlierKeys() (drawn []Key) {
+	now := c.keyring.Load()
+	files := slices.Concat(now.keys, now.retired)
+	for i := 0; i < drawnKeys && len(files) > 0; i++ {
+		if key, ok := grant.Draw(now.seed, c.Grant().Step, files, len(now.keys)+keptRetired); ok && !slices.Contains(drawn, key) {
+			drawn = append(drawn, key)
+		}
+	}
+	return drawn
 }
 
 func checkReplicas(replicas []addr.Locator) error {

@@ -101,7 +101,7 @@ func parseKeys(text []byte) (keys, retired []Key, err error) {
 		if err != nil || len(secret) != KeySize {
 			return nil, nil, fmt.Errorf("key %d: the secret must be %d hexadecimal digits", entry.ID, 2*KeySize)
 		}
-		if slices.ContainsFunc(keys, func(k Key) bool { return k.ID == uint8(entry.ID) }) {
+		if len(keys) < len(doc.Keys)+distinctRetired && slices.ContainsFunc(keys, func(k Key) bool { return k.ID == uint8(entry.ID) }) {
 			return nil, nil, fmt.Errorf("key %d is listed twice", entry.ID)
 		}
 		keys = append(keys, Key{ID: uint8(entry.ID), Secret: [KeySize]byte(secret)})

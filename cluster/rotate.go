@@ -46,13 +46,15 @@ func RotateKey(dir string, stage Stage) error {
 	switch {
 	case stage == Add && len(keys) == 1:
 		keys = []Key{keys[0], newKey(keys[0].ID%255 + 1)}
-		retired = slices.DeleteFunc(retired, func(k Key) bool { return k.ID == keys[1].ID })
+		if i := slices.IndexFunc(retired, func(k Key) bool { return k.ID == keys[1].ID }); i >= 0 && i < distinctRetired {
+			retired = slices.Delete(retired, i, i+1)
+		}
 	case stage == Promote && c.KeyStage() != Promote:
 		keys = []Key{keys[1], keys[0]}
 	case stage == Retire:
 		keys, retired = keys[:1], slices.Concat(keys[1:], retired)
 	}
-	return replace(dir, file{keysFile, secret, formatKeys(keys, retired[:min(len(retired), keptRetired)]...)})
+	return replace(dir, file{keysFile, secret, formatKeys(keys, retired...)})
 }
 
 // keysBefore returns the datagram keys, if they can be taken to a stage.
@@ -88,8 +90,11 @@ func Rotate(dir string, stage Stage) error {
 	return RotateKey(dir, stage)
 }
 
-// keptRetired is how many replacements of the datagram key a host can miss, and still be fenced.
+// keptRetired is how many replacements of the datagram key a host can miss, and still be fenced at once.
 const keptRetired = 16
+
+// distinctRetired is how many retired keys, with two in use, the ids can tell apart. Earlier ones repeat ids.
+const distinctRetired = 253
 
 // KeyStage returns the last stage that the datagram key was taken to.
 func (c *Cluster) KeyStage() Stage {

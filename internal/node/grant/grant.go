@@ -10,12 +10,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"perch.example/perch/internal/wire"
 )
 
-// keptGenerations is how many revocations a host can miss, and still be fenced.
+// keptGenerations is how many revocations a host can miss, and still be fenced at once. Only a seed gives the keys before those.
 const keptGenerations = 8
 
 // A Grant is what a node needs at one step. The zero Grant is that of a cluster which has revoked nobody.
@@ -64,13 +66,17 @@ const idStride = 28
 
 func (g Grant) derive(generation uint32, files []wire.Key) []wire.Key {
 	keys := slices.Clone(files)
-	for i := range keys {
-		if k := &keys[i]; generation > 0 {
-			k.ID = uint8((uint64(k.ID)-1+idStride*uint64(generation))%255 + 1)
-			k.Secret = [sha256.Size]byte(mac(g.Secrets[g.Step.Newest()-generation], "key", k.Secret[:]))
+	for i, k := range keys {
+		if generation > 0 {
+			keys[i] = mix(generation, g.Secrets[g.Step.Newest()-generation], k)
 		}
 	}
 	return keys
+}
+
+func mix(generation uint32, secret []byte, file wire.Key) wire.Key {
+	id := uint8((uint64(file.ID)-1+idStride*uint64(generation))%255 + 1)
+	return wire.Key{ID: id, Secret: [sha256.Size]byte(mac(secret, "key", file.Secret[:]))}
 }
 
 func mac(key []byte, purpose string, data []byte) []byte {
@@ -91,10 +97,31 @@ func (s Seed) Grant(step wire.KeyStep, note []byte) Grant {
 	signed := append(binary.BigEndian.AppendUint32(nil, uint32(step)), note...)
 	g := Grant{Step: step, Receipt: append(mac(s[:], "receipt", signed), signed...)}
 	for generation := step.Newest(); generation >= earliest(step); generation-- {
-		g.Secrets = append(g.Secrets, mac(s[:], "generation", binary.BigEndian.AppendUint32(nil, generation)))
+		g.Secrets = append(g.Secrets, s.secret(generation))
 	}
 	return g
 }
+
+func (s Seed) secret(generation uint32) []byte {
+	return mac(s[:], "generation", binary.BigEndian.AppendUint32(nil, generation))
+}
+
+// Draw returns at random a key that a host may have had by a step, given every key of the files, newest first. It fails
+// if it draws one that Retired gives for the first recent of those, or one that needs a seed and has none.
+func Draw(seed *Seed, step wire.KeyStep, files []wire.Key, recent int) (key wire.Key, ok bool) {
+	age, file := drawAge(int(step.Oldest())+1), drawAge(len(files))
+	switch generation := step.Oldest() - uint32(age); {
+	case age <= keptGenerations && file < recent, generation > 0 && seed == nil:
+		return key, false
+	case generation == 0:
+		return files[file], true
+	default:
+		return mix(generation, seed.secret(generation), files[file]), true
+	}
+}
+
+// drawAge returns a number below n. Each doubling of it is equally likely, so a long history hardly delays a recent key.
+func drawAge(n int) int { return min(int(math.Pow(float64(n+1), rand.Float64())), n) - 1 }
 
 // Open returns what Grant was given, if this seed made the receipt.
 func (s Seed) Open(receipt []byte) (step wire.KeyStep, note []byte, ok bool) {

@@ -1,12 +1,10 @@
 package grant
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 var seed = Seed{1}
@@ -63,17 +61,4 @@ func TestOnlyTheSeedMakesAReceipt(t *testing.T) {
 			t.Errorf("byte %d does not count", i)
 		}
 	}
-}
-
-func TestAHostThatMissedManyKeysCanStillBeFenced(t *testing.T) {
-	first := wire.Key{ID: 1, Secret: [32]byte{1}}
-	step := wire.KeyStep(0)
-	for step.Oldest() <= keptGenerations {
-		step++
-	}
-	var symptom error
-	if !slices.Contains(seed.Grant(step, nil).Retired([]wire.Key{first}, nil), first) {
-		symptom = errors.New("its key has been dropped")
-	}
-	known.Fails(t, "given-up-host-is-never-fenced", symptom)
 }

@@ -18,6 +18,7 @@ const complainEvery = time.Minute
 // Follow keeps the loop's keys those of the cluster until Close, answers KeyChecks for a node in a role, and
 // logs why datagrams cannot be read. The logger may be nil.
 func (l *Loop) Follow(c *cluster.Cluster, role cluster.Role, logger *slog.Logger) {
+	l.retired.cluster.Store(c)
 	var loading sync.Mutex
 	load := func() {
 		loading.Lock()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
 	"perch.example/perch/internal/wire"
 )
 
@@ -22,7 +23,8 @@ type retired struct {
 	opener *wire.Opener
 	fencer Fencer
 
-	shared atomic.Pointer[[]wire.Key] // keys, for a node, which cannot wait for the lock
+	shared  atomic.Pointer[[]wire.Key] // keys, for a node, which cannot wait for the lock
+	cluster atomic.Pointer[cluster.Cluster]
 }
 
 func (r *retired) setKeys(self addr.Locator, keys []wire.Key) {
@@ -80,9 +82,9 @@ func (r *retired) question(datagram []byte) (from addr.Locator, incarnation uint
 	return 0, 0
 }
 
-// SendRetired is Send for a fence, under each retired key. It needs the keys from Follow.
+// SendRetired is Send for a fence, under each lately retired key and a few earlier ones. It needs the keys from Follow.
 func (l *Loop) SendRetired(to addr.Locator, fence *wire.Orders) {
-	for _, key := range *l.retired.shared.Load() {
+	for _, key := range slices.Concat(*l.retired.shared.Load(), l.retired.cluster.Load().DrawEarlierKeys()) {
 		l.sendUnder(key, to, fence)
 	}
 }
