@@ -8,7 +8,7 @@ import (
 )
 
 func TestAHostThatMissedManyKeysCanStillBeFenced(t *testing.T) {
-	for _, missed := range []struct{ rotations, revocations uint32 }{{0, 9}, {17, 0}, {20, 20}, {260, 0}, {0, 1000}} {
+	for _, missed := range []struct{ rotations, revocations uint32 }{{0, 9}, {17, 0}, {20, 20}, {0, 1000}} {
 		_, dir := written(t)
 		at := func(generation uint32) *Cluster {
 			c := load(t, dir)
@@ -30,5 +30,20 @@ func TestAHostThatMissedManyKeysCanStillBeFenced(t *testing.T) {
 				t.Fatalf("the key is never tried after %+v", missed)
 			}
 		}
+	}
+}
+
+func TestRetiredKeysOutlastTheirIDs(t *testing.T) {
+	_, dir := written(t)
+	var keys []Key
+	for id := range uint8(distinctRetired) {
+		keys = append(keys, newKey(distinctRetired-id))
+	}
+	check(t, replace(dir, file{keysFile, secret, formatKeys(keys[:1], keys[1:]...)}))
+	for _, stage := range slices.Repeat([]Stage{Add, Promote, Retire}, 5) {
+		check(t, RotateKey(dir, stage))
+	}
+	if retired := load(t, dir).keyring.Load().retired; !slices.Equal(retired[4:], keys) {
+		t.Errorf("%d keys are left of %d", len(retired), len(keys)+4)
 	}
 }

@@ -13,4 +13,5 @@ A caller that has the holder's IP address still displaces it after 5 s, since no
 
 **Dropped on paper.** A boot id differs in both cases. A note of the last registration on the disk is cloned with it. A search through other hosts finds a machine that is cut off in part, but not a paused one.
 
-**Tests.** `TestACloneTakesNoTaskFromAPausedMachine` and `clone-displaces-a-paused-machine`.
+**Tests.** `TestACloneTakesNoTaskFromAPausedMachine` and `clone-displaces-a-paused-machine`. The script's first form passed without the fix, and `cloned-host-name` had the same flaw:
+the clone saw the original's processes, and stopped before it asked the store.

@@ -22,7 +22,8 @@ A vote among routers does not either, since A holds for the last one. For `--sto
 | A | DNS ends a few seconds into any outage of the store. |
 | B | While any one router is down, no task that has ended can be started again under its name. |
 
-Neither was built.
+Neither was built. A second reading found the proof sound. Each would turn a single ordinary failure into an outage, to withhold an address that is never another task's.
+It also weighed having a router without the store ask the task's host before it answers. That would pass both scripts, but not with the old `db` on H, where the three runs are still alike. It was not built either.
 
 **Routers that all restart while the store is down** give no names until it is back. That is no bug. Such a router has only its disk, which is the same whether or not it was removed, and a name handed over, while it was stopped.
 So it must catch up before it answers (`TestRestartedRoutersGiveNoNamesFromTheirDisks`).

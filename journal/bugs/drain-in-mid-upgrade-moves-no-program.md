@@ -11,4 +11,6 @@ Sending a program without files to 0.4 would need the old mover beside the new, 
 
 **What was done.** The target says why it refuses, and what to do. The manual's steps no longer wait for such a drain, since programs outlive their agent's restart.
 
+**The wait is not silent.** A drain of a host of 0.4 was watched for 2 minutes. From the first look, at 5 s, `perch drains get` gave the cause and the remedy, and at the end `perch status` asked for attention to it.
+
 **Tests.** `drain-in-mid-upgrade-moves-no-program` and `going-back-orphans-a-moved-program` fail. With 0.5 as the old release both hold, in `holds-mid-upgrade-from-0-5`.

@@ -22,6 +22,10 @@ have expired, as far as it knows. With an even number of replicas, one more coul
 **A second reading** of this argument, by someone who did not write it, found it sound for the replicas alone. "Routers do not help" is true of routers as they are. Routers that had to confirm each commit could clear B's log,
 but then a replica and the routers dying together would stop the store: had A and B gone on committing there, B, C and the routers could later see just what they see here. So one wait or the other remains.
 
+**A third reading** checked the count. With one replica absent, and `f + 1` absent or rebooted, some `f + 1` holders include at most `f` old disks, so the rule is tight for an odd number.
+A note of a clean shutdown proves nothing, since an old copy has one too. Only a counter that cannot go back with the disk, as in a TPM, could clear B, and it would have to rise with every acknowledgement.
+The case of a paused virtual machine is a choice, and no necessity: it is the price of [telling a reverted one](../reverted-replicas.md), and a commit's safety comes first.
+
 **A full disk that had not rebooted** also counted as absent, and is mended. Such a replica may promise in memory only once its id can never return, so it must give up its proof first.
 Doing so at every start would stop a store that freeing the disk mends, and disks tend to fill together. So it listens for 2 s. It gives the proof up only if all are present, the rest can elect nobody,
 and either a majority have room or its own id would not help. Otherwise it exits with its proof, as before but up to 2 s later.
