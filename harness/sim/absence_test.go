@@ -76,6 +76,12 @@ func TestAHostThatWasGivenUpStopsItsCopiesWhenItReturns(t *testing.T) {
 				}
 				if !stated || s.chance(0.6) {
 					h := s.twin(old)
+					if !stated {
+						s.run(6 * time.Second)
+						s.expect(h.agent == nil, "a clone has displaced a silent host with a task")
+						s.commits(s.switchOff(old, forever))
+						h.start()
+					}
 					s.demand(recoverWithin, "the replacement to register", func() bool { return h.agent != nil })
 				}
 				s.commits(s.restartTask(x.id, s.b, forever))
