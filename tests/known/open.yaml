@@ -78,7 +78,7 @@ bugs:
     text: >-
       A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
-  - name: move-changes-the-start-time-of-a-process # replaces that entry and move-still-disturbs-a-program's
+  - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
       After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock that names its holder by id and start time looks stale. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
