@@ -68,16 +68,17 @@ func TestATaskFromCreationToDeletion(t *testing.T) {
 func TestListingAndLimits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4)
-	c.create(1, "h2")
-	c.create(store.MaxPage+1999, "")
+	for _, name := range []string{"h0", "h1", "h2", "h3"} {
+		c.create((store.MaxPage+2000)/4, name)
+	}
 	tasks := collect(c.ListTasks(c.ctx, client.TaskFilter{}))
 	if len(tasks) != store.MaxPage+2000 {
 		t.Errorf("listed %d tasks", len(tasks))
 	}
-	// Half of them, unless a host was slow to answer and so was passed over.
+	half := len(tasks) / 2
 	inRack := slices.DeleteFunc(tasks, func(t client.Task) bool { return t.Host != "h2" && t.Host != "h3" })
 	mappings := collect(c.ListMappings(c.ctx, client.TaskFilter{Rack: "r1"}))
-	if len(inRack) == 0 || !slices.EqualFunc(mappings, inRack, func(m addr.Mapping, t client.Task) bool { return m == t.Mapping }) {
+	if len(inRack) != half || !slices.EqualFunc(mappings, inRack, func(m addr.Mapping, t client.Task) bool { return m == t.Mapping }) {
 		t.Errorf("listed %d mappings of a rack with %d tasks", len(mappings), len(inRack))
 	}
 	check(t, c.Cordon(c.ctx, client.CordonRequest{Hosts: []string{"h3"}}))

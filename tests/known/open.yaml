@@ -30,49 +30,17 @@ bugs:
     text: >-
       A containerd client that deletes its container at exit is paused, or takes over 5 s, while a cold move aborts. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
     scripts: [containerd-paused-client-deletes-a-restarted-container]
-  - name: freeze-without-perch-services-fails-a-liveness-probe
-    kind: lost data
-    text: >-
-      If `perch-services` is down or of 0.5 on either node, a freeze that outlasts a pod's TCP, HTTP or gRPC liveness probe has kubelet kill it. Wait for that DaemonSet's rollout before a drain.
-    scripts: [freeze-without-perch-services-fails-a-liveness-probe]
-  - name: owner-removed-between-hops-comes-back
-    kind: lost data
-    text: >-
-      If an administrator's program that names no field manager takes an owner off a pod between two hops, the owner is put back. Others are refused that change. Make it once the move has ended.
-    scripts: [owner-removed-between-hops-comes-back]
-  - name: stopped-agent-fails-a-pods-liveness-probe
-    kind: lost data
-    text: >-
-      If a node's agent is down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. Drain a node before a long stop of its agent.
-    scripts: [stopped-agent-fails-a-pods-liveness-probe]
-  - name: clone-displaces-a-paused-machine
-    kind: lost data
-    text: >-
-      If a clone of a machine first registers while the original is paused or cut off for 5 s, the original is switched off and its tasks are lost. Give a clone its own name before it starts.
-    tests:
-      - {package: internal/store/driver, name: TestACloneTakesNoTaskFromAPausedMachine}
-  - name: recovery-deletes-what-looks-unfinished
-    kind: lost data
-    text: >-
-      If a target loses power in mid-move, its recovery can delete what another wrote to the file that was then arriving, and another's new empty file or directory beside it. Keep other jobs out of a task's directories.
-    tests:
-      - {package: internal/task/files, name: TestARecoverySparesWhatLooksUnfinished}
   - name: move-misses-a-late-writer
     kind: lost data
     text: >-
       A move is not refused for a process of the host that opens a task's file in the last seconds before the commit. On the source, its later writes reach only the stale copy. Stop such jobs first.
     tests:
       - {package: internal/task/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
-  - name: orphaning-just-after-installing-kills-a-pod
+  - name: stopped-agent-and-services-fail-a-liveness-probe
     kind: lost data
     text: >-
-      Within 30 s of installing Perch in Kubernetes, deleting a StatefulSet with `--cascade=orphan` kills a pod of it that is between two hops. Wait that long before the first drain.
-    scripts: [orphaning-just-after-installing-kills-a-pod]
-  - name: owner-added-by-name-between-hops-is-dropped
-    kind: lost data
-    text: >-
-      An owner that a pod is given under its own name between two hops is dropped, so the pod is deleted with its earlier owners. Give it to `NAME-moving-…`.
-    scripts: [owner-added-by-name-between-hops-is-dropped]
+      If a node's agent and its `perch-services` are both down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. With a `failureThreshold` of 1, the agent's stop alone can do so, as can a freeze without `perch-services`. Drain the node first.
+    scripts: [stopped-agent-and-services-fail-a-liveness-probe]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -120,11 +88,6 @@ bugs:
     text: >-
       In a container's tmpfs that is mounted twice or has an unusual option, a live move makes a named pipe's two hard links two pipes, and drops a closed socket's file.
     scripts: [unusual-tmpfs-loses-a-pipes-link-and-a-socket]
-  - name: dry-run-overfills-a-second-disk
-    kind: wrong answer
-    text: >-
-      A dry run checks each task alone against a disk other than `task-data-dir`'s. It can pass though they do not all fit, and the drain is then refused some.
-    scripts: [dry-run-overfills-a-second-disk]
   - name: thread-cannot-link-an-unnamed-file-by-its-descriptor
     kind: wrong answer
     text: >-
@@ -153,12 +116,6 @@ bugs:
     text: >-
       Where `runc` is a script that adds `--root` to runc 1.1, an exec in a moved container has the machine's monotonic clocks. Have the runtime pass `--root`, or use runc 1.4.
     scripts: [exec-under-a-hidden-root-has-another-clock]
-  - name: crash-leaves-half-a-volume-that-another-names
-    kind: wrong answer
-    text: >-
-      If a target crashes while a Podman volume arrives, and a container has been created there meanwhile with that volume's name, the half-copied files stay. Remove that container and the volume.
-    tests:
-      - {package: internal/task/files, name: TestARecoveryEmptiesAVolume}
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -176,11 +133,6 @@ bugs:
     tests:
       - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
       - {package: internal/task/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
-  - name: restarted-services-forgets-a-udp-sockets-dead-backend
-    kind: crash or hang
-    text: >-
-      If `perch-services` restarts while a UDP Service has no backend, connected sockets stay with the dead one. Connect them again.
-    scripts: [restarted-services-forgets-a-udp-sockets-dead-backend]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -198,33 +150,17 @@ bugs:
       The store may learn of a certificate that a running host took under 0.5 only 30 s after `perch upgrade finish`, or later if that host is cut off. Revoking the host before then leaves a certificate with another name working. Revoke both names.
     tests:
       - {package: internal/store/state, name: TestARevocationNeedsNoWordOfACertificateFromBeforeTheFinish}
-  - name: stale-host-revives-an-ended-peering
-    kind: hole
-    text: >-
-      A peering ends after the backup, and the only hosts to rejoin the restored store had not heard of that. Those tenants are peered again. Check the peerings after a restore.
-    tests:
-      - {package: internal/store/state, name: TestAHostThatMissedAnUnpeeringRevivesNoPeering}
   - name: stopped-agent-keeps-the-shared-certificate
     kind: hole
     text: >-
       If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
-  - name: reopen-leaves-a-nameless-peering
+  - name: old-admin-certificate-gets-the-new-keys
     kind: hole
     text: >-
-      At cluster version 0.5, `perch store reopen` cannot end a peering with a tenant whose name an earlier restore lost, so one that had ended comes back. The command lists it. End it with `perch tenant unpeer`.
-    scripts: [reopen-ends-the-wrong-peering]
-  - name: restoring-twice-revives-an-ended-peering
-    kind: hole
-    text: >-
-      A peering ends after the backup, every host reboots, and the backup is restored twice before `perch store reopen`. Those tenants are peered again. Check the peerings after a restore.
-    scripts: [restoring-twice-revives-an-ended-peering]
-  - name: restore-readmits-a-revoked-machine-that-rejoined
-    kind: hole
-    text: >-
-      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
-    scripts: [restore-readmits-a-revoked-machine-that-rejoined]
+      Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
+    scripts: [old-admin-certificate-gets-the-new-keys]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -296,16 +232,9 @@ bugs:
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
-      If the replicas' machines reboot during a drain, or the replicas restart after a long time with no leader, as little as 30 s of the outage comes off its deadline, so it is late. Set the deadline again.
-    scripts: [deadline-misses-an-outage-that-a-restart-ends]
+      If the replicas' machines reboot during a drain, as little as 30 s of the outage comes off its deadline, so it is late. Set the deadline again.
     tests:
       - {package: internal/store/driver, name: TestADeadlineCountsAllOfALongOutage}
-  - name: given-up-host-is-never-fenced
-    kind: other promise
-    text: >-
-      A host that was wrongly stated off runs its old copies on if it has missed over 16 datagram keys. Reboot such a machine before it returns.
-    tests:
-      - {package: internal/node/grant, name: TestAHostThatMissedManyKeysCanStillBeFenced}
   - name: dump-fills-the-first-hole-of-a-tmpfs-file
     kind: other promise
     text: >-
@@ -341,11 +270,6 @@ bugs:
     text: >-
       A Podman or containerd container with a user namespace is refused even a cold move. So is one with a terminal under runc alone. Stop it, and start it elsewhere.
     scripts: [container-with-a-user-namespace-never-moves, runc-container-with-a-terminal-never-moves]
-  - name: moved-pods-secret-outlasts-it
-    kind: other promise
-    text: >-
-      What a pod owns is orphaned by its move, and so outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
-    scripts: [moved-pods-secret-outlasts-it]
   - name: checkpoint-delivers-a-message-again
     kind: other promise
     text: >-
@@ -387,26 +311,11 @@ bugs:
     text: >-
       A live move can abort if a container near its memory limit empties one tmpfs file and fills another meanwhile. Try again, or raise the limit.
     scripts: [tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit]
-  - name: pod-that-recovers-after-its-move-stays-unready
-    kind: other promise
-    text: >-
-      An unready pod that recovers just as it arrives stays out of its Services for as long as its readiness probe can take to fail, which is 41 s by default.
-    scripts: [pod-that-recovers-after-its-move-stays-unready]
-  - name: label-policy-keeps-an-old-record-in-its-budget
-    kind: other promise
-    text: >-
-      If an admission rule demands the label that a disruption budget selects, the budget allows no disruption for a minute after one of its pods has moved.
-    scripts: [label-policy-keeps-an-old-record-in-its-budget]
   - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
     kind: other promise
     text: >-
       A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
     scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
-  - name: seal-leaves-no-room-for-a-files-attributes
-    kind: other promise
-    text: >-
-      A file whose extended attributes fill nearly all that its file system allows aborts its task's move, with "no space left on device". Remove one of them.
-    scripts: [seal-leaves-no-room-for-a-files-attributes]
   - name: agent-killed-in-a-cold-moves-stop-ends-the-container
     kind: other promise
     text: >-
@@ -422,6 +331,21 @@ bugs:
     text: >-
       A containerd that is restarted on the source of a cold move answers nobody for 10 s, and the move often aborts. Let cold moves end before restarting it.
     scripts: [containerd-cannot-restart-in-a-cold-move]
+  - name: pod-that-fails-in-its-copy-and-recovers-stays-unready
+    kind: other promise
+    text: >-
+      A pod that becomes unready while it is copied, and recovers just as it arrives, stays out of its Services for as long as its readiness probe can take to fail, which is 41 s by default.
+    scripts: [pod-that-fails-in-its-copy-and-recovers-stays-unready]
+  - name: late-collector-orphans-a-moved-pods-secret
+    kind: other promise
+    text: >-
+      If Kubernetes' garbage collector or Perch's controller is away for two minutes from a move's end, or until the pod is deleted, what the pod owns outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
+    scripts: [late-collector-orphans-a-moved-pods-secret]
+  - name: unready-host-at-rest-raises-an-alert
+    kind: other promise
+    text: >-
+      A drained host whose agent is scraped but not ready, as after a reboot while it is cut off, raises `PerchHostsDown`. Stop its agent for the maintenance.
+    scripts: [unready-host-at-rest-raises-an-alert]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
