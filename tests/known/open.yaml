@@ -156,11 +156,6 @@ bugs:
       If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
-  - name: old-admin-certificate-gets-the-new-keys
-    kind: hole
-    text: >-
-      Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
-    scripts: [old-admin-certificate-gets-the-new-keys]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -336,16 +331,6 @@ bugs:
     text: >-
       A pod that becomes unready while it is copied, and recovers just as it arrives, stays out of its Services for as long as its readiness probe can take to fail, which is 41 s by default.
     scripts: [pod-that-fails-in-its-copy-and-recovers-stays-unready]
-  - name: late-collector-orphans-a-moved-pods-secret
-    kind: other promise
-    text: >-
-      If Kubernetes' garbage collector or Perch's controller is away for two minutes from a move's end, or until the pod is deleted, what the pod owns outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
-    scripts: [late-collector-orphans-a-moved-pods-secret]
-  - name: unready-host-at-rest-raises-an-alert
-    kind: other promise
-    text: >-
-      A drained host whose agent is scraped but not ready, as after a reboot while it is cut off, raises `PerchHostsDown`. Stop its agent for the maintenance.
-    scripts: [unready-host-at-rest-raises-an-alert]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
