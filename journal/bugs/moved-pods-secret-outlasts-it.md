@@ -11,4 +11,6 @@ The webhook stops two minutes after the old record's deletion. Otherwise an admi
 
 **Tests.** `moved-pods-secret-outlasts-it` and `TestWhatAnOldRecordOrphansPassesToItsTwin`.
 
-**Cost.** The webhook sees such objects, and the old record stays while no controller runs. After an outage of over two minutes at that moment, they are orphaned as before.
+**Cost.** The webhook sees such objects, and the old record stays while no controller runs.
+
+**Still open.** [A late collector orphans them as before](late-collector-orphans-a-moved-pods-secret.md).

@@ -12,5 +12,4 @@
 
 **Cost.** Such a twin has `Unhealthy` events while it waits.
 
-**Still open.** If the probe begins to fail only once the twin has been made, the handover waits as before (`pod-that-fails-in-its-copy-and-recovers-stays-unready`).
-Without that wait an unready pod gets connections, which is worse. Making a new twin would throw the copy away, and a pod whose readiness flaps might never move.
+**Still open.** [A pod that fails in its copy and then recovers stays unready](pod-that-fails-in-its-copy-and-recovers-stays-unready.md).

@@ -15,5 +15,4 @@ At first its DaemonSet surged instead. But on a full node the second pod would p
 
 **Cost.** Nothing tells a readiness probe from a liveness probe that asks the same, and a TCP probe passes if its port is diverted at all. Such a pod stays in its Services while it is unreachable.
 
-**Still open.** With neither running, nothing of Perch is left on the node to answer (`stopped-agent-and-services-fail-a-liveness-probe`). A detour that outlasts its process could lead to kubelet's own port, but that would pass only TCP probes, and was not built.
-And the probe that is under way as an agent stops still fails, which is fatal where `failureThreshold` is 1.
+**Still open.** [A node with neither its agent nor perch-services kills healthy pods](stopped-agent-and-services-fail-a-liveness-probe.md).
