@@ -14,4 +14,4 @@ Giving every program its own devpts was rejected: outsiders could no longer open
 **Cost.** Such a file is written twice in the freeze. An earlier release as the target would make it a deleted one, so it is sent a stream that it does not know, and aborts the move.
 
 **What the fix broke.** Since Linux 6.10 a file's opener may link it by `AT_EMPTY_PATH` with no capability, and a moved container no longer could. So the process now opens the new file itself (`openers_link`).
-Linux compares the very record of the credentials, and CRIU gives each thread its own, so other threads still cannot: `thread-cannot-link-an-unnamed-file-by-its-descriptor`. The usual link through `/proc/self/fd` works, and we judged a MySQL that never moves to be worse.
+Linux compares the very record of the credentials, and CRIU gives each thread its own, so other threads [needed more](thread-cannot-link-an-unnamed-file-by-its-descriptor.md).

@@ -50,10 +50,6 @@ func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
 	newKeeper(t, "ended_maker").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
-func TestAnyThreadCanStillLinkAnUnnamedFileByItsDescriptor(t *testing.T) {
-	newKeeper(t, "threads_link").expectLost("thread-cannot-link-an-unnamed-file-by-its-descriptor")
-}
-
 func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
 	newKeeper(t, "accepted_name").expectLost("unix-connection-loses-its-listeners-name")
 }

@@ -104,7 +104,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	found.Services, found.Ghosts = h.services, ghosts
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
-		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images)); err != nil {
+		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images), f.memory[i].correct(images)); err != nil {
 			return err
 		}
 		return images.send(f.out, *tree)

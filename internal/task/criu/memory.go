@@ -29,6 +29,7 @@ type departure struct {
 	jobs errgroup.Group
 	screen
 	warned bool
+	code   map[int]sharedCode // by the processes' own ids
 }
 
 // parentsFirst lists a tree's processes.
@@ -92,13 +93,38 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 			return out.stream(imagePrefix(tree)+layoutName, func(to io.Writer) error { return json.NewEncoder(to).Encode(layout) })
 		})
 	})
-	for p, text := range smaps {
-		path := images.dir.path(fmt.Sprint("smaps-", p.PID))
-		if err := cmp.Or(os.WriteFile(path, text, 0o400), d.cover(p.PID, "smaps", path), d.spareSearch(p, images)); err != nil {
-			return err
+	d.code = map[int]sharedCode{}
+	for i := 0; i < len(processes) && err == nil; i++ {
+		text, staged := smaps[processes[i]]
+		if err = d.showAreas(processes[i], text, images); staged {
+			err = cmp.Or(err, d.spareSearch(processes[i], images))
 		}
 	}
-	return nil
+	return err
+}
+
+// showAreas gives CRIU another list of a process's areas, if it needs one. smaps is nil if none is staged.
+func (d *departure) showAreas(p precopy.Process, smaps []byte, images Images) error {
+	code, err := findSharedCode(p.PID)
+	if err == nil && code != nil {
+		if d.code[p.OwnID] = code; smaps == nil {
+			smaps, err = readProc(procPath(p.PID, "smaps"))
+		}
+	}
+	if err != nil || smaps == nil {
+		return err
+	}
+	code.hide(smaps)
+	path := images.dir.path(fmt.Sprint("smaps-", p.PID))
+	return cmp.Or(os.WriteFile(path, smaps, 0o400), d.cover(p.PID, "smaps", path))
+}
+
+// correct gives a dump's images the rights that showAreas has hidden.
+func (d *departure) correct(images Images) (err error) {
+	for process, code := range d.code {
+		err = cmp.Or(err, code.putIn(images.areas(process)))
+	}
+	return err
 }
 
 // spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is

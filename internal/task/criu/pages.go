@@ -9,12 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/precopy"
 )
 
 // A task's memory never rests at the source. CRIU writes it to images that it numbers from one, and each of those is a
@@ -139,7 +140,7 @@ func (d drainingPipe) call(f func(fd int) (int, error)) (n int, err error) {
 	return n, cmp.Or(closed, err)
 }
 
-// firstCode is the start of a process's first executable mapping. A pipe holds the task's own pages and no copies, and
+// firstCode is the start of a process's first private executable mapping. A pipe holds the task's own pages and no copies, and
 // after writing them CRIU puts a system call here for a moment. A page that is read just then has that call in it.
 type firstCode struct {
 	Process int
@@ -149,24 +150,16 @@ type firstCode struct {
 
 func readFirstCode(tree Tree) (all []firstCode, err error) {
 	err = tree.eachProcess(func(pid int, s status) error {
-		maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
-		if err != nil {
+		c := firstCode{Process: s.ownID}
+		if err := eachCodeArea(pid, func(at precopy.Span, shared bool) bool {
+			c.Address = int64(at.Start)
+			return shared
+		}); err != nil {
 			return err
 		}
-		defer func() { _ = maps.Close() }()
-		lines := bufio.NewScanner(maps)
-		for lines.Scan() {
-			c, access := firstCode{Process: s.ownID}, ""
-			if _, err := fmt.Sscanf(lines.Text(), "%x-%x %s", &c.Address, new(uint64), &access); err != nil {
-				return err
-			} else if !strings.Contains(access, "x") {
-				continue
-			}
-			err := accessMemory(pid, (*os.File).ReadAt, c.Bytes[:], c.Address)
-			all = append(all, c)
-			return err
-		}
-		return lines.Err()
+		err := accessMemory(pid, (*os.File).ReadAt, c.Bytes[:], c.Address)
+		all = append(all, c)
+		return err
 	})
 	return all, err
 }

@@ -77,7 +77,7 @@ func (u unnamedFile) remake(tree Tree, ids map[int]int) error {
 			if err != nil {
 				return os.NewSyscallError("fcntl", err)
 			}
-			fd, err := openAs(u[i][0].in(ids).pid, made, flags&^(unix.O_TMPFILE|unix.O_NOFOLLOW)|unix.O_CLOEXEC)
+			fd, err := u[i].openAgain(ids, made, flags&^(unix.O_TMPFILE|unix.O_NOFOLLOW)|unix.O_CLOEXEC)
 			if err != nil {
 				return err
 			}
@@ -89,14 +89,29 @@ func (u unnamedFile) remake(tree Tree, ids map[int]int) error {
 	return err
 }
 
-// openAs has a stopped process open a file again, if it can. Without a capability, only the opener may link it by AT_EMPTY_PATH.
-func openAs(pid int, file *os.File, flags int) (int, error) {
-	ours := -1
-	err := trace.Visit(pid, func(g trace.Guest) error {
+// openAgain has the eldest of them open a file, if it can. AT_EMPTY_PATH links a file only for a thread with its opener's very
+// record of credentials, which CRIU lets no threads share, or with a capability in its opener's user namespace. A user has
+// all capabilities in a namespace that it owns, so for several threads the file is opened in such a one.
+func (all holders) openAgain(ids map[int]int, file *os.File, flags int) (int, error) {
+	ours, pid := -1, all[len(all)-1].in(ids).pid
+	threads, err := threadsOf(pid)
+	if err != nil {
+		return ours, err
+	}
+	err = trace.Visit(pid, func(g trace.Guest) error {
 		return lend(g, int(file.Fd()), func(lent uint64) error {
 			var path [32]byte
 			copy(path[:], fmt.Sprint("/proc/self/fd/", lent))
-			theirs, err := g.CallWith(&path, unix.SYS_OPENAT, 0, trace.Data, uint64(flags))
+			theirs, err := uint64(0), errors.ErrUnsupported
+			open := func(g trace.Guest) { theirs, err = g.CallWith(&path, unix.SYS_OPENAT, 0, trace.Data, uint64(flags)) }
+			if len(threads) > 1 || all[0].in(ids).pid != pid {
+				if err := g.InUserNamespace(open); err != nil {
+					return err
+				}
+			}
+			if err != nil {
+				open(g)
+			}
 			if err != nil { // it has no /proc, or the file's mode forbids that
 				ours, err = unix.Open(ownLink(file), flags, 0)
 				return os.NewSyscallError("open", err)

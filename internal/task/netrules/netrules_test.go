@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
 )
@@ -156,4 +158,21 @@ func TestAddressLabelsAndProxyNeighboursAreCopied(t *testing.T) {
 	if err != nil || before != after || !strings.Contains(after, "2001:db8::9") {
 		t.Errorf("%v\nbefore:\n%safter:\n%s", err, before, after)
 	}
+}
+
+func TestARouteIsTheSameOnceItsDeviceHasBeenSet(t *testing.T) {
+	inTask(t, 2, func() {
+		routes, err := readRouting(2)
+		for _, m := range routes {
+			if device := m.Attributes.get(unix.RTA_OIF); device != nil {
+				m.Attributes = m.Attributes.with(unix.RTA_OIF, device)
+			}
+			if len(lacking([]message{m}, routes)) > 0 {
+				t.Error("a move would delete and add", m)
+			}
+		}
+		if len(routes) == 0 {
+			t.Error("there are no routes:", err)
+		}
+	})
 }

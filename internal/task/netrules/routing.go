@@ -75,7 +75,10 @@ func (m message) isIP() bool { return m.Header[0] == unix.AF_INET || m.Header[0]
 
 // lacking returns those of some messages that others lack.
 func lacking(some, others []message) []message {
-	key := func(m message) string { return fmt.Sprint(m.Type) + string(m.request(0).Data) }
+	key := func(m message) string { // in which the attributes' order makes no difference
+		m.Attributes = slices.SortedStableFunc(slices.Values(m.Attributes), func(a, b netlink.Attribute) int { return cmp.Compare(a.Type, b.Type) })
+		return fmt.Sprint(m.Type) + string(m.request(0).Data)
+	}
 	have := map[string]bool{}
 	for _, m := range others {
 		have[key(m)] = true

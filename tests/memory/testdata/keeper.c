@@ -7,6 +7,8 @@
 #include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <net/route.h>
 #include <poll.h>
 #include <pthread.h>
 #include <pty.h>
@@ -567,7 +569,7 @@ static void *later(void *fd) { return await_move(), publish(fd); }
 static int threads_link(void) {
 	pthread_t thread;
 	void *fd = unlinked();
-	return fd && !pthread_create(&thread, 0, later, fd) && !pthread_join(thread, &fd) && fd;
+	return fd && !pthread_create(&thread, 0, later, fd) && !pthread_join(thread, &fd) && fd && waitpid(-1, 0, WNOHANG | __WALL) < 0;
 }
 
 static int unnamed_file(void) {
@@ -595,6 +597,42 @@ static int accepted_name(void) {
 	if (bind(listener, (void *)&at, 9) || listen(listener, 1) || connect(client, (void *)&at, 9) || accept(listener, 0, 0) < 0) abort();
 	await_move();
 	return !getpeername(client, (void *)&has, &(socklen_t){sizeof has}) && !memcmp(&has, &at, sizeof at);
+}
+
+static int lowest_code_is_shared(size_t size) {
+	char *code = mmap((void *)(1 << 20), size, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0), maps[64] = "";
+	memset(code, 0x90, size); // nop
+	memcpy(code + size - 6, "\xb8\x07\0\0\0\xc3", 6); // return 7
+	if (mprotect(code, size, PROT_READ | PROT_EXEC)) abort();
+	await_move();
+	return read(open("/proc/self/maps", O_RDONLY), maps, sizeof maps - 1) && strstr(maps, " r-xs ") && ((int (*)(void))code)() == 7;
+}
+
+static int shared_code(void) { return lowest_code_is_shared(4096); }
+
+static int staged_shared_code(void) { return memset(sbrk(4 << 20), 1, 4 << 20), lowest_code_is_shared(8 << 20); }
+
+static void *spawn(void *unused) {
+	if (!fork()) rest();
+	return await_move(), "";
+}
+
+static void pose_as_jvm(void) {
+	int fd = open("/run/libjava.so", O_RDWR | O_CREAT, 0600);
+	if (dprintf(fd, "Java_java_lang_ProcessHandleImpl_destroy0") < 0 || mmap(0, 4096, PROT_READ, MAP_PRIVATE, fd, 0) == MAP_FAILED) abort();
+}
+
+static int javas_inherited_child(void) { return pose_as_jvm(), !!spawn(0); }
+
+static int javas_child(void) { return pose_as_jvm(), in_thread(spawn); } // which is refused
+
+static int route_watcher(void) {
+	struct in6_rtmsg route = {.rtmsg_dst.s6_addr = {0x20, 1}, .rtmsg_dst_len = 16, .rtmsg_flags = RTF_UP, .rtmsg_ifindex = 1};
+	int fd = socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK, NETLINK_ROUTE);
+	if (ioctl(socket(AF_INET6, SOCK_DGRAM, 0), SIOCADDRT, &route) ||
+		bind(fd, (void *)&(struct sockaddr_nl){AF_NETLINK, .nl_groups = RTMGRP_IPV6_ROUTE}, sizeof(struct sockaddr_nl))) abort();
+	await_move();
+	return read(fd, &route, sizeof route) < 0;
 }
 
 // The rest cannot be carried.
@@ -708,6 +746,11 @@ int main(int count, char **words) {
 	HABIT(threads_link);
 	HABIT(idle_terminal);
 	HABIT(accepted_name);
+	HABIT(shared_code);
+	HABIT(staged_shared_code);
+	HABIT(javas_inherited_child);
+	HABIT(javas_child);
+	HABIT(route_watcher);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);

@@ -117,7 +117,7 @@ const largestReserve = 64 << 30
 // stageable returns the runs of adjacent areas that can be copied ahead.
 func stageable(areas []area) set {
 	var spans []Span
-	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&executable != 0 }) // which CRIU writes to for a moment
+	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&(executable|mayBeShared) == executable }) // which CRIU writes to for a moment
 	is := func(i int, access areaFlags) bool {
 		return i >= 0 && i < len(areas) && areas[i].anonymous() && areas[i].flags&(readable|growsDown|shadowStack|droppable) == access && i != firstCode
 	}

@@ -20,7 +20,7 @@ type Context struct {
 type Saved struct {
 	PID     int
 	Threads []Context
-	// Code is the start of the first executable area, where CRIU puts its system calls.
+	// Code is the start of the first private executable area, where CRIU puts its system calls.
 	CodeAt uint64
 	Code   []byte
 	// Spun is what the handler of SIGTRAP covers, just below the place for detours.

@@ -109,7 +109,7 @@ func (s *Saved) SaveAreas() error {
 			protection = unix.PROT_WRITE
 		}
 		if a.Perms.Execute {
-			if protection |= unix.PROT_EXEC; s.CodeAt == 0 {
+			if protection |= unix.PROT_EXEC; s.CodeAt == 0 && a.Perms.Private {
 				s.CodeAt = uint64(a.StartAddr)
 			}
 		}

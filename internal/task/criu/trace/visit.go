@@ -11,6 +11,10 @@ type Guest interface {
 	CallWith(data any, number uint64, args ...uint64) (uint64, error)
 	// Receive gives the process a copy of one of the visitor's descriptors. The thread must be its first.
 	Receive(ours int) (theirs uint64, err error)
+	// InUserNamespace lets f make calls in a child that shares the process's memory and descriptors, and has a user namespace
+	// which the process's user owns. The child runs nothing else, and its parent never hears of it. Both are killed if the visitor
+	// is, so this is not for a task's only copy. It does nothing if the machine or the process's limits allow no such child.
+	InUserNamespace(f func(Guest)) error
 }
 
 // Data stands for the address of that copy. An offset may be added.
