@@ -116,7 +116,7 @@ func (b *brake) load() error {
 // apply stops a tree and settles it. Whatever happens, mend and release must follow.
 func (b *brake) apply(tree *Tree) error {
 	tree.brake = b
-	told, err := b.stopOutsideSQLite(*tree)
+	told, err := b.stopWhenMovable(*tree)
 	if err := cmp.Or(err, tree.settle()); err != nil {
 		return err
 	}

@@ -47,8 +47,7 @@ var checks = []check{
 	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
 	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
-	{at: running, tree: checkNoJavaChild(briefChild), remedy: "let that end, or move it cold"},
-	{at: paused, tree: checkNoJavaChild(0), remedy: "let that end, or move it cold"},
+	{at: running, tree: checkNoJavaChild(briefChild)},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles},
 	{at: running, tree: checkDescriptors, remedy: "close it"},

@@ -115,7 +115,7 @@ func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 		doze(time.Millisecond)
 	}
 	must(0, os.WriteFile(procPath(tree.Root, "cwd/enough"), nil, 0o600))
-	must(b.stopOutsideSQLite(tree))
+	must(b.stopWhenMovable(tree))
 	if found, err := readDatabases(Tree{Root: tree.Root}); err != nil || len(found.Records) != 1 {
 		t.Errorf("it found %v: %v", found, err)
 	}

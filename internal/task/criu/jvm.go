@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/internal/task/criu/precopy"
+	"perch.example/perch/mover"
 )
 
 // No call sets a process's start time. From Java 9 on, a JVM takes a child whose start time has changed for another process:
@@ -31,7 +32,10 @@ func checkNoJavaChild(age time.Duration) func(Tree) error {
 			if cleared[s.parent] = !knows; knows {
 				var has time.Duration
 				if has, err = ageOf(pid); err == nil && has >= age {
-					return fmt.Errorf("a JVM has started process %q, and after a move would take it for dead and could not end it", s.name)
+					return mover.Obstacle{
+						Reason: fmt.Sprintf("a JVM has started process %q, and after a move would take it for dead and could not end it", s.name),
+						Remedy: "let that end, or move it cold",
+					}
 				}
 			}
 			if gone(err) {
