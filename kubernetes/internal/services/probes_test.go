@@ -35,6 +35,7 @@ func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
 		"copied":  {moving, 3, true, false},
 		"frozen":  {moving, 3, false, true},
 		"touchy":  {moving, 1, true, false},
+		"held":    {moving, 1, false, true},
 		"awaited": {twin, 3, false, true},
 		"arrived": {twin, 1, true, false},
 	} {

@@ -22,8 +22,9 @@ import (
 	"perch.example/perch/internal/task/wrapper"
 )
 
-// execPatience is how long a probe may take to end. Others wait meanwhile, and by default fail after a second.
-const execPatience = 800 * time.Millisecond
+// Nothing tells a probe from a command of kubectl exec, and no new probe runs while either is waited for. So the freeze
+// waits until one has run for longestProbe, and for an older one only execPatience.
+const execPatience, longestProbe = 800 * time.Millisecond, 30 * time.Second
 
 // gatePatience bounds the wait for perch-services, which stands in the gate while some probes over the network last.
 const gatePatience = 30 * time.Second
@@ -43,11 +44,10 @@ func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 	if err := pod.Machine.CloseGate(closing, n.Attached); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, execPatience)
-	defer cancel()
+	closed := time.Now()
 	for _, r := range all {
-		for err := checkNoExec(r); err != nil; err = checkNoExec(r) {
-			if !wait.For(ctx, 5*time.Millisecond) {
+		for began, err := checkNoExec(r); err != nil; began, err = checkNoExec(r) {
+			if time.Since(closed) > execPatience && time.Since(began) > longestProbe || !wait.For(ctx, 5*time.Millisecond) {
 				return err
 			}
 		}
@@ -85,16 +85,18 @@ func processes(r *wrapper.Record) (all []procfs.Proc, err error) {
 	return all, err
 }
 
-func checkNoExec(r *wrapper.Record) error {
+// checkNoExec fails if one runs, and then says when it began.
+func checkNoExec(r *wrapper.Record) (time.Time, error) {
 	all, err := processes(r)
 	for _, p := range all {
 		stat, ended := p.Stat()
 		isParent := func(other procfs.Proc) bool { return other.PID == stat.PPID }
 		if ended == nil && !slices.ContainsFunc(all, isParent) && p.PID != r.Root() {
-			return fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name)
+			began, err := stat.StartTime()
+			return time.Unix(int64(began), 0), errors.Join(fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name), err)
 		}
 	}
-	return err
+	return time.Time{}, err
 }
 
 // timed matches the directory in which kubelet keeps one version of a volume's files.
