@@ -117,6 +117,9 @@ func machineHash(secret []byte) string {
 	if len(secret) == 0 {
 		return ""
 	}
+	if len(secret) == sha256.Size+1 {
+		return machineHash(secret[:sha256.Size]) + state.WithoutRoot
+	}
 	sum := sha256.Sum256(secret)
 	return string(sum[:16])
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
@@ -155,7 +156,7 @@ func (op *RegisterHost) InTheWay(m *Machine) (hosts []*Host) {
 	if !h.Off && h.Locator != op.Locator {
 		cloned := slices.Contains(h.Clones, op.Locator) || len(h.Clones) >= maxClones
 		switch {
-		case h.machine != "" && h.machine != op.Machine,
+		case h.machine != "" && strings.TrimSuffix(h.machine, WithoutRoot) != strings.TrimSuffix(op.Machine, WithoutRoot),
 			ipOf(h.Locator) != ipOf(op.Locator) && h.MayLose(),
 			(cloned || h.machine == "") && h.Tasks()+len(h.moves) > 0:
 			return nil

@@ -310,7 +310,7 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 	}
 	itsOwn := func(h *Host) bool {
 		here := h.sharesAt(op.From) || m.amended && !h.Off && ipOf(h.Locator) == ipOf(op.From)
-		return here && !h.Unreachable && (h.machine == op.Machine || h.machine == "" || op.Machine == "")
+		return here && !h.Unreachable && (h.machine == op.Machine || !comparableMachines(h.machine, op.Machine))
 	}
 	if v.key, v.beside = op.Key, 0; m.edition >= edition4 && slices.ContainsFunc(m.hosts, itsOwn) {
 		v.beside = ipOf(op.From)

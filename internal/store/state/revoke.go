@@ -159,7 +159,7 @@ func (op *Revoke) doubt(m *Machine, hosts []*Host) (refusal Outcome, doubted boo
 				return Refusal(WrongState, "the machine may be the host at %v, which has yet to tell the restored store what it runs; "+
 					"wait, or lose its tasks with --force", h.Locator), true
 			}
-		case named != nil && named.Off && named.Member == "" && h.sharesAt(named.Locator) && (h.machine == "" || named.machine == ""):
+		case named != nil && named.Off && named.Member == "" && h.sharesAt(named.Locator) && !comparableMachines(h.machine, named.machine):
 			return Refusal(WrongState, "host %q runs at its address with the shared host.pem; if that is the same machine, revoke that host, "+
 				"and otherwise first run `perch host join --name` there", h.Name), true
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"perch.example/perch/addr"
@@ -42,13 +43,21 @@ func (m *Machine) hasHost(member string) bool {
 	return slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.Member == member && !h.Retired })
 }
 
+// WithoutRoot ends a machine's identity if root knows that machine by another.
+const WithoutRoot = "/user"
+
+// comparableMachines reports whether two identities would be equal if they were one machine's.
+func comparableMachines(a, b string) bool {
+	return a != "" && b != "" && strings.HasSuffix(a, WithoutRoot) == strings.HasSuffix(b, WithoutRoot)
+}
+
 // onMachineOf reports whether a host runs beside another, whatever its certificate. One that answers where the other has
 // fallen silent may be a successor's.
 func (h *Host) onMachineOf(other *Host) bool {
 	if h.Off || ipOf(h.Locator) != ipOf(other.Locator) {
 		return false
 	}
-	if h.machine != "" && other.machine != "" {
+	if comparableMachines(h.machine, other.machine) {
 		return h.machine == other.machine
 	}
 	return h.Unreachable == other.Unreachable

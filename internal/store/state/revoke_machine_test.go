@@ -92,3 +92,22 @@ func TestOnlyADirectoryThatHasNotChangedOverKeepsTheSharedCertificate(t *testing
 		w.expectAdmitted(apart, Credential{})
 	}
 }
+
+func TestARevocationTakesNoAgentWithoutRootForAnotherMachine(t *testing.T) {
+	for _, off := range []bool{false, true} {
+		w := newFleet(t)
+		var gateway Credential
+		if !off {
+			gateway = w.join("gateway", 0)
+		}
+		w.must(&RegisterHost{Name: "root", Locator: machineAt(1, 1), Machine: "firmware"}, Committed)
+		w.must(&RegisterHost{Name: "gateway", Locator: machineAt(1, 2), Machine: "disk" + WithoutRoot, Credential: gateway}, Committed)
+		if off {
+			w.must(&SwitchOff{Host: "root"}, Committed)
+			w.must(&Revoke{Name: "root", Seed: 1}, Refused)
+		} else {
+			w.must(&Revoke{Name: "root", Seed: 1}, Committed)
+			w.expectAdmitted(false, gateway)
+		}
+	}
+}
