@@ -56,7 +56,7 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 		k.giveIn(now)
 		return
 	}
-	k.raiseVersion(min(m.Version, version.Latest))
+	k.hearVersion(min(m.Version, version.Latest), !m.Old)
 	r := &k.reporter
 	if !m.Old { // or reports would go to a leader of the past
 		k.setBandwidth(now, m.Bandwidth)

@@ -1,6 +1,10 @@
 package handoff
 
-import "perch.example/perch/internal/version"
+import (
+	"cmp"
+
+	"perch.example/perch/internal/version"
+)
 
 // Version returns the cluster version, as last heard. Hosts hear of a rise at different times, so it limits what this
 // one writes and sends, and never what it accepts. It may be called from any goroutine.
@@ -9,7 +13,10 @@ func (k *Keeper) Version() version.Number { return version.Number(k.version.Load
 // Version is the keeper's.
 func (p *Port) Version() version.Number { return p.task.keeper.Version() }
 
-func (k *Keeper) raiseVersion(to version.Number) {
+func (k *Keeper) hearVersion(to version.Number, fresh bool) {
+	if s := &k.saved; fresh && to != 0 && to != s.heard || to > k.Version() {
+		s.heard, s.due = to, s.due || to != cmp.Or(s.heard, k.Version())
+	}
 	if to > k.Version() {
 		k.version.Store(uint32(to))
 		k.saved.due = true
@@ -25,8 +32,8 @@ type VersionNote struct {
 
 // noteVersion leaves a failure to the next save. Nothing waits for the note, since the store's orders have the version too.
 func (k *Keeper) noteVersion() {
-	note := VersionNote{k.Version(), k.token()}
-	if note.Version > lastFormat && note != k.saved.noted && k.cfg.Journal.SaveVersion(note) == nil {
+	note := VersionNote{cmp.Or(k.saved.heard, k.Version()), k.token()}
+	if k.Version() > lastFormat && note != k.saved.noted && k.cfg.Journal.SaveVersion(note) == nil {
 		k.saved.noted = note
 	}
 }
