@@ -80,12 +80,16 @@ func (d *diagnosis) against(known addr.Mapping, of end) string {
 }
 
 func (d *diagnosis) checkStore() {
-	if !slices.ContainsFunc(d.replicas, func(w *witness) bool { return !w.silent() && w.of[0].Standing == wire.Leading }) {
+	led := slices.ContainsFunc(d.replicas, func(w *witness) bool { return !w.silent() && w.of[0].Standing == wire.Leading })
+	if !led {
 		d.note("no_leader", fmt.Sprintf("no replica in reach leads, so this goes by revision %d of %v", d.truth(0).Revision, d.newest().node),
 			"Forwarding goes on, but moves are refused. Bring back a majority; `perch status` says who is missing.")
 	}
 	for _, of := range ends {
 		switch id, truth := d.tasks[of], d.truth(of); {
+		case !led && !truth.Deleted && !truth.Unknown && truth.Known.Locator == 0:
+			d.block("task_unknown", fmt.Sprintf("%v ran nowhere at revision %d, but may have been started since", id, truth.Revision),
+				"Trace again by way of a node that reaches the store's leader.")
 		case truth.Known.Version == 0 && !truth.Unknown:
 			d.block("no_task", fmt.Sprintf("no task has ever had the address %v", id), "Check the address with `perch task list`.")
 		case truth.Known.Version == 0, truth.Deleted && truth.Known.Epoch == table.MissingEpoch:

@@ -59,6 +59,9 @@ func TestEachDisagreementIsNamed(t *testing.T) {
 		{"task_unknown", false, func(e *evidence) {
 			e.replicas[0].of[1].Known, e.replicas[0].of[1].Unknown = addr.Mapping{ID: 2, Version: 19, Epoch: 1}, true
 		}},
+		{"task_unknown", false, func(e *evidence) {
+			e.replicas, e.routers[0].of[1].Known = []*witness{{node: replica1}}, addr.Mapping{}
+		}},
 		{"replica_differs", true, func(e *evidence) { e.replicas[1].of[1].Known = older }},
 		{"router_differs", true, func(e *evidence) { e.routers[0].of[1].Known.Locator = hostC }},
 		{"router_behind", true, func(e *evidence) { e.routers[0].of[1].Known, e.routers[0].of[1].Revision = older, 13 }},

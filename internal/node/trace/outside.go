@@ -7,12 +7,18 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/wire"
 )
 
 // Outside returns the address in a text, if it is one beyond a gateway.
 func Outside(text string) (netip.Addr, bool) {
 	a, err := netip.ParseAddr(text)
+	if a.Is4() {
+		if six := ipv4.Embed(netip.PrefixFrom(a, a.BitLen())).Addr(); ipv4.Embedded(six).IsValid() {
+			return six, true
+		}
+	}
 	return a, err == nil && a.Zone() == "" && addr.IsOutside(a)
 }
 
