@@ -108,7 +108,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		gateway.Prefixes = nil
 		for _, text := range prefixes {
-			p, err := netip.ParsePrefix(text)
+			p, err := netip.ParsePrefix(strings.TrimSpace(text))
 			if err != nil {
 				return fmt.Errorf("%q is not a prefix: want one such as 2001:db8::/32", text)
 			}

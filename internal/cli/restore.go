@@ -105,15 +105,15 @@ func (a *app) storeReopenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		format := "The store is open, with %s to restart or delete.%s"
-		if reopened.Notice != "" {
-			format = "The store is open, with %s to restart or delete.\nNote: %s"
-		}
-		return a.result(struct {
+		err = a.result(struct {
 			outcomeJSON
 			Lost   int    `json:"lost_tasks"`
 			Notice string `json:"notice,omitempty"`
-		}{committed, reopened.Lost, reopened.Notice}, format, count(reopened.Lost, "lost task"), reopened.Notice)
+		}{committed, reopened.Lost, reopened.Notice}, "The store is open, with %s to restart or delete.", count(reopened.Lost, "lost task"))
+		if err == nil && !a.json && reopened.Notice != "" {
+			err = a.say("Note: %s", reopened.Notice)
+		}
+		return err
 	})
 }
 
