@@ -236,7 +236,7 @@ func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images
 	}
 	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
 	if m.stopped = m.root != 0; err == nil {
-		err = hideRestoredStops(m.root, allBut(nil))
+		err = cmp.Or(hideRestoredStops(m.root, allBut(nil)), restoreDropped(m.root, images))
 	}
 	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
 }

@@ -6,18 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
-	"perch.example/perch/mover"
 )
 
 // CRIU runs tar and gzip for each tmpfs, at 7 ms on either side, and a container has five that are nearly empty. So the
@@ -96,7 +93,7 @@ func eachTmpfs(tree Tree, external []string, visit func(*mountinfo.Info)) error 
 // takeTmpfs adds a frozen container's small ones to its images. It returns CRIU's names for them, and for the large ones.
 func takeTmpfs(tree Tree, external []string, large []largeTmpfs, images Images) (names []string, err error) {
 	var all []tmpfs
-	var unfit error
+	carried := slices.Clone(external)
 	err = eachTmpfs(tree, external, func(m *mountinfo.Info) {
 		if i := slices.IndexFunc(large, func(t largeTmpfs) bool { return t.is(m) }); i >= 0 {
 			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, large[i].key()))
@@ -104,27 +101,11 @@ func takeTmpfs(tree Tree, external []string, large []largeTmpfs, images Images) 
 			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, tmpfsKey(len(all))))
 			all = append(all, tmpfs{m.Source, strings.Split(m.VFSOptions, ","), root})
 		} else {
-			unfit = cmp.Or(unfit, checkPackable(m))
+			return
 		}
+		carried = append(carried, m.Mountpoint)
 	})
-	return names, cmp.Or(err, unfit, images.writeJSON(tmpfsName, all))
-}
-
-// checkPackable fails if CRIU's tar would split the names of a pipe in a tmpfs, or drop a socket's file.
-func checkPackable(m *mountinfo.Info) error {
-	return filepath.Walk(m.Mountpoint, func(path string, info fs.FileInfo, err error) error {
-		if err != nil {
-			return err
-		}
-		switch s := info.Sys().(*syscall.Stat_t); {
-		case s.Dev != deviceOf(m) && info.IsDir():
-			return filepath.SkipDir
-		case s.Dev != deviceOf(m):
-		case info.Mode()&fs.ModeSocket != 0, info.Mode()&(fs.ModeNamedPipe|fs.ModeDevice) != 0 && s.Nlink > 1:
-			return mover.Obstacle{Reason: fmt.Sprintf("the container made %s during the move, in a tmpfs that was not copied ahead", path), Remedy: "try again", Passing: true}
-		}
-		return nil
-	})
+	return names, cmp.Or(err, notePacked(tree, carried, images), images.writeJSON(tmpfsName, all))
 }
 
 func (n node) hasSocket() bool {

@@ -3,23 +3,28 @@ package criu
 import (
 	"errors"
 	"os"
+	"reflect"
 	"testing"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
-func TestTarIsGivenNoSocketAndNoLinkedPipe(t *testing.T) {
+func TestWhatTarWouldLoseIsCarriedOrRefused(t *testing.T) {
 	dir := t.TempDir()
 	var s unix.Stat_t
-	expect := func(fit bool, steps ...error) {
+	expect := func(sockets int, fit bool, steps ...error) []droppedSocket {
 		t.Helper()
-		err := checkPackable(&mountinfo.Info{Mountpoint: dir, Major: int(unix.Major(s.Dev)), Minor: int(unix.Minor(s.Dev))})
-		if failed := errors.Join(steps...); failed != nil || (err == nil) != fit {
-			t.Fatalf("got %v, after %v", err, failed)
+		all, err := findDropped(&mountinfo.Info{Mountpoint: dir, Major: int(unix.Major(s.Dev)), Minor: int(unix.Minor(s.Dev))})
+		if failed := errors.Join(steps...); failed != nil || (err == nil) != fit || len(all) != sockets {
+			t.Fatalf("got %d sockets and %v, after %v", len(all), err, failed)
 		}
+		return all
 	}
-	expect(true, unix.Stat(dir, &s), unix.Mkfifo(dir+"/one", 0o600), os.WriteFile(dir+"/file", nil, 0o600), os.Link(dir+"/file", dir+"/twin"))
-	expect(false, os.Link(dir+"/one", dir+"/two"))
-	expect(false, os.Remove(dir+"/two"), unix.Mknod(dir+"/socket", unix.S_IFSOCK|0o600, 0))
+	expect(0, true, unix.Stat(dir, &s), unix.Mkfifo(dir+"/one", 0o600), os.WriteFile(dir+"/file", nil, 0o600), os.Link(dir+"/file", dir+"/twin"))
+	expect(0, false, os.Link(dir+"/one", dir+"/two"))
+	dropped := expect(1, true, os.Remove(dir+"/two"), unix.Mknod(dir+"/socket", unix.S_IFSOCK|0o600, 0))
+	if again := expect(1, true, os.Remove(dir+"/socket"), dropped[0].restore(os.Getpid())); !reflect.DeepEqual(again, dropped) {
+		t.Errorf("%+v came back as %+v", dropped, again)
+	}
 }
