@@ -223,7 +223,7 @@ func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, i
 	if err := c.readyRestore(ctx, t, m, images); err != nil {
 		return 0, err
 	}
-	return m.criu.pid, c.charge(ctx, m)
+	return m.criu.pid, c.charge(ctx, m, true)
 }
 
 // Restore implements Workload.
@@ -231,6 +231,11 @@ func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images
 	m := c.member(tree)
 	if m.arrival == nil { // a supervisor of 0.4 sends too little ahead
 		if err := c.readyRestore(ctx, t, m, images); err != nil {
+			return 0, err
+		}
+	}
+	if m.charger.owed {
+		if err := c.charge(ctx, m, len(c.members) == 1); err != nil {
 			return 0, err
 		}
 	}

@@ -39,7 +39,9 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
 			}
-			if mount.Source == m.boundSharedMemory() {
+			if mount.Source == m.boundSharedMemory() && len(c.members) == 1 {
+				tree.Allocate = m.charger.allocateOrOwe
+			} else if mount.Source == m.boundSharedMemory() { // which another member's restore may be using by the time of this one's
 				tree.Allocate = m.charger.allocate
 			}
 			if err := m.checkMounted(i, tree); err != nil {
@@ -53,7 +55,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			add(files.Tree{Key: "pod:" + name, Path: m.noted.Shared[name], Kind: files.Own})
 		}
 		for _, t := range m.Tmpfs {
-			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own, Allocate: m.charger.allocate})
+			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own, Allocate: m.charger.allocateOrOwe})
 		}
 		if m.noted.Log != "" {
 			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})

@@ -14,6 +14,7 @@ import (
 
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/headroom"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/mover"
 )
@@ -56,6 +57,24 @@ type charger struct {
 	spared int64
 	helper *exec.Cmd
 	line   *os.File
+	room   *headroom.Gauge // of the container
+	// owed says that pages were left to the supervisor, so all must be charged again before the restore.
+	owed bool
+}
+
+// allocateOrOwe is allocate while the container has room. A round reads each file at another time, so its copy may have
+// more than the container ever had.
+func (c *charger) allocateOrOwe(f *os.File, start, length int64) error {
+	if c.beside == 0 || c.owed {
+		return nil
+	}
+	err := c.room.Take(uint64(length))
+	if c.owed = errors.Is(err, headroom.ErrFull); c.owed {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.allocate(f, start, length)
 }
 
 // allocate implements files.Tree.Allocate.
@@ -130,14 +149,14 @@ func (c *charger) end() {
 }
 
 // charge makes an arriving container's files in memory count against its limit. Their first copy came before it had cgroups.
-func (c *Container) charge(ctx context.Context, m *member) error {
-	m.charger.beside = m.criu.pid
+func (c *Container) charge(ctx context.Context, m *member, withSharedMemory bool) error {
+	m.charger.beside, m.charger.room = m.criu.pid, headroom.MemoryGaugeOf(m.criu.pid)
 	var tops []*os.File
 	for _, t := range m.Tmpfs {
 		tops = append(tops, t.top)
 	}
 	path := m.boundSharedMemory()
-	if first := slices.IndexFunc(c.members, func(other *member) bool { return other.boundSharedMemory() == path }); path != "" && c.members[first] == m {
+	if first := slices.IndexFunc(c.members, func(other *member) bool { return other.boundSharedMemory() == path }); withSharedMemory && path != "" && c.members[first] == m {
 		top, err := os.OpenFile(path, unix.O_DIRECTORY, 0)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/prometheus/procfs"
 )
@@ -29,9 +30,16 @@ const (
 func lessHalfSpare(free, total uint64) uint64 { return free - min(free, spare(total)/2) }
 
 // MemoryGauge returns one for what [Memory] measures.
-func MemoryGauge() *Gauge {
-	return &Gauge{what: "this host's memory", credit: leastCredit, free: func() (uint64, error) {
-		group, err := ownGroup()
+func MemoryGauge() *Gauge { return memoryGauge("this host's memory", ownGroup) }
+
+// MemoryGaugeOf returns one for the cgroups of another process.
+func MemoryGaugeOf(pid int) *Gauge {
+	return memoryGauge("the task's memory", sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.NewProc(pid)) }))
+}
+
+func memoryGauge(what string, find func() (cgroup, error)) *Gauge {
+	return &Gauge{what: what, credit: leastCredit, free: func() (uint64, error) {
+		group, err := find()
 		if err != nil {
 			return 0, err
 		}

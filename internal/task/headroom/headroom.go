@@ -108,12 +108,13 @@ var (
 	version2 = layout{"memory.max", "memory.current", []string{"inactive_file", "active_file", "slab_reclaimable"}}
 )
 
-var ownGroup = sync.OnceValues(func() (cgroup, error) {
-	self, err := procfs.Self()
+var ownGroup = sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.Self()) })
+
+func groupOf(process procfs.Proc, err error) (cgroup, error) {
 	if err != nil {
 		return cgroup{}, err
 	}
-	groups, err := self.Cgroups()
+	groups, err := process.Cgroups()
 	if errors.Is(err, fs.ErrNotExist) { // the kernel has none
 		return cgroup{}, nil
 	} else if err != nil {
@@ -121,7 +122,7 @@ var ownGroup = sync.OnceValues(func() (cgroup, error) {
 	}
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
 	return findGroup(groups, mounts), err
-})
+}
 
 func findGroup(groups []procfs.Cgroup, mounts []*mountinfo.Info) cgroup {
 	found, shows := cgroup{files: version1}, func(m *mountinfo.Info) bool {
