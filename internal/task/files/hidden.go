@@ -57,7 +57,7 @@ func (r *Receiver) withdraw(in *incoming) error {
 			hidden, m := s, message{path: a.rel}
 			if err := r.openWindow(a.place); err != nil {
 				return err
-			} else if err := cmp.Or(r.checkUnwritten(s), r.hide(&hidden, &m)); err != nil {
+			} else if err := cmp.Or(r.checkUnwritten(s.path), r.hide(&hidden, &m)); err != nil {
 				return err
 			} else if err := r.rename(a, s, hidden, m.path); err != nil {
 				return err

@@ -62,7 +62,7 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	if in.writable = p.flags.letWrite(m.flags.has(flagMine)); in.file == nil {
 		return nil
 	} else if in.made {
-		in.watch = r.watcher.add(in.file, unix.IN_CLOSE_WRITE)
+		in.watch, in.own.late = r.watcher.add(in.file, unix.IN_CLOSE_WRITE), r.final
 	}
 	return in.file.Truncate(m.size)
 }

@@ -2,6 +2,8 @@ package files
 
 import (
 	"errors"
+	"os"
+	"syscall"
 	"testing"
 
 	"perch.example/perch/tests/known"
@@ -9,11 +11,17 @@ import (
 
 func TestAWriterThatComesAfterTheLastRoundIsSeen(t *testing.T) {
 	watchSyncs(t)
-	for _, onSource := range []bool{true, false} {
+	for _, c := range []struct{ onSource, heldByTask bool }{{true, false}, {false, false}, {true, true}} {
 		a, b := pair(t, Tree{Kind: Bind})
 		dir := fill(t, a.dir, "log", "one")
-		if !onSource {
+		if !c.onSource {
 			dir = b.dir
+		}
+		if c.heldByTask && os.Geteuid() != 0 {
+			continue
+		} else if c.heldByTask {
+			pid, _ := linger(t, &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}, "exec 3>>"+dir+"/log")
+			a.task.Processes = func() ([]int, error) { return []int{pid}, nil }
 		}
 		m := begin(a, b)
 		must(t, m.step(false))
@@ -24,7 +32,10 @@ func TestAWriterThatComesAfterTheLastRoundIsSeen(t *testing.T) {
 		} else {
 			refused(t, err, "uses")
 		}
-		m.abort(t)
-		known.Fails(t, "move-misses-a-late-writer", symptom)
+		if m.abort(t); c.heldByTask {
+			known.Fails(t, "move-misses-a-late-writer", symptom)
+		} else {
+			must(t, symptom)
+		}
 	}
 }

@@ -58,7 +58,6 @@ type Receiver struct {
 	unsynced  *syncer
 	windowEnd time.Time
 	adopted   bool // a directory in this round
-	looked    bool // at all processes in this round
 
 	// These are emptied by each round.
 	unchecked map[string]*arrived // directories that may hold more than was sent
@@ -109,6 +108,7 @@ type product struct {
 	loan
 	contents digest
 	sealed   bool
+	late     bool       // it was written in the last round, so the arrival itself may have it open
 	names    []*arrived // that it has had
 }
 
@@ -162,7 +162,7 @@ func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) er
 	if r.final = final; final {
 		r.unsynced.many = manyFilesInFreeze
 	}
-	r.mounts, r.looked = sync.OnceValues(readMounts), false
+	r.mounts = sync.OnceValues(readMounts)
 	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
 	for {
 		m, err := in.next()
@@ -555,6 +555,7 @@ func (r *Receiver) handOver() error {
 // it does if another has changed one that the arrival made.
 func (r *Receiver) checkArrived() error {
 	arriving := sync.OnceValues(r.task.Ledger.arriving)
+	var writable []string
 	for path, a := range r.arrived {
 		if a.borrowed != nil && !a.attrs.isDir() && !a.attrs.isSocket() {
 			if others, err := arriving(); err != nil {
@@ -567,9 +568,11 @@ func (r *Receiver) checkArrived() error {
 		}
 		if err := r.checkIntact(path, a); err != nil {
 			return err
+		} else if r.final && a.writable && a.attrs.isRegular() && (a.own == nil || !a.own.late) {
+			writable = append(writable, path)
 		}
 	}
-	return nil
+	return r.checkUnwritten(writable...)
 }
 
 // checkIntact fails if a file is not as the arrival last found or left it, or another is writing to one that it made.

@@ -422,8 +422,8 @@ func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 			return obstacle(remedyShare, "%s also uses %s", who, n.path)
 		}
 	}
-	if c.flags.has(flagPartial) {
-		return nil
+	if err := p.checkUnwritten(names); err != nil || c.flags.has(flagPartial) {
+		return err
 	} else if who := cmp.Or(p.users.mounter(c.path, c.flags), p.users.supplier(c.path)); who != "" {
 		return obstacle(remedyShare, "%s also uses %s", who, c.path)
 	} else if who := p.users.declarer(c.path); who != "" {

@@ -96,6 +96,7 @@ type users struct {
 	// mature has the time after which each process and peer has had its last look, or zero if that is past.
 	mature  map[string]time.Time
 	expires time.Time
+	took    time.Duration // by the last look at all
 	// later says that the move's own helpers may have mounted the task's files by now.
 	later bool
 	// arrival says that the task is coming, so nobody here depends on its files yet.
@@ -145,7 +146,8 @@ func (u *users) lookAtAll(pids []int) error {
 		}
 		return true
 	})
-	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*time.Since(began))), true
+	u.took = time.Since(began)
+	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*u.took)), true
 	return err
 }
 
