@@ -14,3 +14,4 @@
 **Cost.** One small write for each check of a container.
 
 **Still open:** `own-leftovers-leave-no-room-for-a-move-back`. What a task left on a host takes room until its move back commits. To delete it sooner would destroy the only other copy of its files before the new one is whole.
+No fix keeps that promise: an abort at the copy's last byte must put every old file back, so a disk must hold both states of whatever the task has rewritten. Only its unchanged files could be spared, and that was not built.

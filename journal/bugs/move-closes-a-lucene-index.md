@@ -13,3 +13,4 @@
 **Cost.** Those tasks no longer move live.
 
 **Still open.** Any other program that compares times of birth sees the change, as the script does without `LUCENE`. Linux has no call that sets one.
+Tried by hand on ext4, `cp -a`, `touch -d` with an earlier time, and a POSIX tar archive each left the copy its own. Only a copy of the whole file system keeps it, which [failed for other reasons](../file-identity.md).

@@ -8,8 +8,8 @@
 
 **Fix.** It is copied ahead, like a large one. One that gets such files only during the move is carried if it can be, and otherwise the move asks to be tried again.
 
-**Tests.** The script, `holds-server-in-a-tmpfs-through-moves` and `TestTarIsGivenNoSocketAndNoLinkedPipe`.
+**Tests.** The script, `holds-server-in-a-tmpfs-through-moves` and `TestWhatTarWouldLoseIsCarriedOrRefused`.
 
 **Cost.** None in formats. The freeze was not timed.
 
-**Still open:** `unusual-tmpfs-loses-a-pipes-link-and-a-socket`. A tmpfs that is mounted twice, propagates mounts or has an unknown option is still packed with tar, since only a plain one is given to CRIU as an external mount. No fix was tried.
+An unusual tmpfs [still lost both](unusual-tmpfs-loses-a-pipes-link-and-a-socket.md).

@@ -223,7 +223,7 @@ func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, i
 	if err := c.readyRestore(ctx, t, m, images); err != nil {
 		return 0, err
 	}
-	return m.criu.pid, c.charge(ctx, m, true)
+	return m.criu.pid, c.charge(ctx, m, false)
 }
 
 // Restore implements Workload.
@@ -235,7 +235,7 @@ func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images
 		}
 	}
 	if m.charger.owed {
-		if err := c.charge(ctx, m, len(c.members) == 1); err != nil {
+		if err := c.charge(ctx, m, true); err != nil {
 			return 0, err
 		}
 	}

@@ -65,16 +65,23 @@ type charger struct {
 // allocateOrOwe is allocate while the container has room. A round reads each file at another time, so its copy may have
 // more than the container ever had.
 func (c *charger) allocateOrOwe(f *os.File, start, length int64) error {
-	if c.beside == 0 || c.owed {
+	if c.beside == 0 {
 		return nil
-	}
-	err := c.room.Take(uint64(length))
-	if c.owed = errors.Is(err, headroom.ErrFull); c.owed {
-		return nil
-	} else if err != nil {
+	} else if err := c.take(uint64(length)); err != nil || c.owed {
 		return err
 	}
 	return c.allocate(f, start, length)
+}
+
+func (c *charger) take(bytes uint64) error {
+	if c.owed {
+		return nil
+	}
+	err := c.room.Take(bytes)
+	if c.owed = errors.Is(err, headroom.ErrFull); c.owed {
+		return nil
+	}
+	return err
 }
 
 // allocate implements files.Tree.Allocate.
@@ -149,21 +156,31 @@ func (c *charger) end() {
 }
 
 // charge makes an arriving container's files in memory count against its limit. Their first copy came before it had cgroups.
-func (c *Container) charge(ctx context.Context, m *member, withSharedMemory bool) error {
+// settling says that the last round is over, and a pod's other members may be restoring.
+func (c *Container) charge(ctx context.Context, m *member, settling bool) error {
 	m.charger.beside, m.charger.room = m.criu.pid, headroom.MemoryGaugeOf(m.criu.pid)
-	var tops []*os.File
+	var tops, common []*os.File
 	for _, t := range m.Tmpfs {
 		tops = append(tops, t.top)
 	}
 	path := m.boundSharedMemory()
-	if first := slices.IndexFunc(c.members, func(other *member) bool { return other.boundSharedMemory() == path }); withSharedMemory && path != "" && c.members[first] == m {
+	if first := slices.IndexFunc(c.members, func(other *member) bool { return other.boundSharedMemory() == path }); (!settling || len(c.members) == 1) && path != "" && c.members[first] == m {
 		top, err := os.OpenFile(path, unix.O_DIRECTORY, 0)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = top.Close() }()
-		if isLargeTmpfs(int(top.Fd())) {
+		if large := isLargeTmpfs(int(top.Fd())); large && len(c.members) == 1 {
 			tops = append(tops, top)
+		} else if large {
+			common = append(common, top)
+		}
+	}
+	if !settling && len(tops) > 0 {
+		if err := m.charger.take(storedIn(slices.Concat(common, tops))); err != nil {
+			return err
+		} else if m.charger.owed {
+			tops = nil
 		}
 	}
 	running, ended := context.WithCancel(ctx)
@@ -173,12 +190,21 @@ func (c *Container) charge(ctx context.Context, m *member, withSharedMemory bool
 			mover.Progress(ctx)
 		}
 	}()
-	for _, top := range tops {
+	for _, top := range slices.Concat(common, tops) {
 		if err := m.charger.ask(ctx, top, 0, 0); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func storedIn(tops []*os.File) (bytes uint64) {
+	for _, top := range tops {
+		var s unix.Statfs_t
+		_ = unix.Fstatfs(int(top.Fd()), &s) // which a tmpfs never fails
+		bytes += (s.Blocks - s.Bfree) * uint64(s.Bsize)
+	}
+	return bytes
 }
 
 // boundSharedMemory returns the directory that the runtime has made for the container's /dev/shm, if it has.

@@ -30,20 +30,21 @@ const (
 func lessHalfSpare(free, total uint64) uint64 { return free - min(free, spare(total)/2) }
 
 // MemoryGauge returns one for what [Memory] measures.
-func MemoryGauge() *Gauge { return memoryGauge("this host's memory", ownGroup) }
+func MemoryGauge() *Gauge { return memoryGauge("this host's memory", ownGroup, lessHalfSpare) }
 
-// MemoryGaugeOf returns one for the cgroups of another process.
+// MemoryGaugeOf returns one for the cgroups of another process. It leaves an eighth of each limit, up to 256 MiB, for that process.
 func MemoryGaugeOf(pid int) *Gauge {
-	return memoryGauge("the task's memory", sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.NewProc(pid)) }))
+	find := sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.NewProc(pid)) })
+	return memoryGauge("the task's memory", find, func(free, total uint64) uint64 { return free - min(free, total/8, 256<<20) })
 }
 
-func memoryGauge(what string, find func() (cgroup, error)) *Gauge {
+func memoryGauge(what string, find func() (cgroup, error), less margin) *Gauge {
 	return &Gauge{what: what, credit: leastCredit, free: func() (uint64, error) {
 		group, err := find()
 		if err != nil {
 			return 0, err
 		}
-		return memoryIn(procfs.DefaultMountPoint, group, lessHalfSpare)
+		return memoryIn(procfs.DefaultMountPoint, group, less)
 	}}
 }
 
