@@ -23,7 +23,7 @@ func hasWriter(path string) bool {
 	return errors.Is(err, unix.EAGAIN)
 }
 
-// probeTime is about what hasWriter takes.
+// probeTime is an estimate of what hasWriter takes.
 const probeTime = 10 * time.Microsecond
 
 // lateWriter returns who has one of some regular files open for writing, however lately it came. The task must have none
