@@ -153,6 +153,9 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 	var packed atomic.Pointer[tcpstate.State]
 	pack := sync.OnceValues(func() (*tcpstate.State, error) {
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
+		if version.FromContext(ctx) < version.V6 {
+			l.OmitSacked()
+		}
 		if packed.Store(l); err != nil && d.exists() {
 			return nil, fmt.Errorf("gather the connections: %w", err)
 		}

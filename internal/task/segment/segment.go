@@ -186,8 +186,28 @@ func (s Segment) SentAt() (clock uint32, ok bool) {
 	return uint32(be.Uint16(s.Packet[at+2:]))<<16 | low, true
 }
 
-// HideSACK does the same to a selective acknowledgement.
-func (s Segment) HideSACK() Segment { return s.hide(s.optionAt(optionSACK, 34)) }
+// A Block is the sequence numbers from Start up to End.
+type Block struct{ Start, End uint32 }
+
+// Within reports whether outer has all of the block.
+func (b Block) Within(outer Block) bool {
+	return !Before(b.Start, outer.Start) && !Before(outer.End, b.End)
+}
+
+func (s Segment) sackAt() int { return s.optionAt(optionSACK, 34) }
+
+// SACK returns the blocks that the segment acknowledges selectively.
+func (s Segment) SACK() (blocks []Block) {
+	if at := s.sackAt(); at != 0 {
+		for rest := s.Packet[at+2 : at+int(s.Packet[at+1])]; len(rest) >= 8; rest = rest[8:] {
+			blocks = append(blocks, Block{be.Uint32(rest), be.Uint32(rest[4:])})
+		}
+	}
+	return blocks
+}
+
+// HideSACK is HideTimestamps for a selective acknowledgement.
+func (s Segment) HideSACK() Segment { return s.hide(s.sackAt()) }
 
 func (s Segment) hide(at int) Segment {
 	if at != 0 {

@@ -27,6 +27,7 @@ func (w *Watch) Gather(journal Journal) (*State, error) {
 			g.segments[f] = append(g.segments[f], s.Clone().HideTimestamps().Split(netns.MTUTo(f.peer))...)
 		}
 	}
+	g.sacked = w.reassemblies.sacked()
 	w.mu.Unlock()
 	if g.kernel == nil {
 		return g.State, nil

@@ -29,7 +29,7 @@ func (w *Watch) Prepare(ctx context.Context) error {
 	w.mu.Lock()
 	kernel := w.kernel
 	w.startKeeping()
-	w.roster = new(roster)
+	w.roster, w.reassemblies = new(roster), new(reassemblies)
 	w.unlock()
 	if kernel == nil {
 		return nil

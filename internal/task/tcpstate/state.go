@@ -3,6 +3,7 @@
 //
 //   - packets that the peers may lack. A restored socket has measured no round trip, so it would wait a second or
 //     more to resend them, and start that wait again at each move;
+//   - data that came out of order, and that the peers know to have arrived;
 //   - connections that have not been accepted;
 //   - connections that were closed and are still sending.
 //
@@ -32,12 +33,16 @@ type State struct {
 	connecting []flow // the task's own handshakes that have no answer yet
 	opening    []*opening
 	closing    []tcprepair.Socket
+	sacked     []segment.Segment // received beyond a gap
 	// rebuilt stays at the source. It is from the closed sockets that were emptied and made again there.
 	rebuilt [][]byte
 }
 
 // Tail returns the packets that the source must send if the move aborts.
 func (l *State) Tail() [][]byte { return slices.Concat(l.tail, l.rebuilt) }
+
+// OmitSacked leaves out what release 0.5 cannot read. The peers send it again.
+func (l *State) OmitSacked() { l.sacked = nil }
 
 // A flow names one of a task's TCP connections.
 type flow struct {
@@ -95,6 +100,9 @@ func (l *State) Append(b []byte) []byte {
 	for _, c := range l.closing {
 		b = packed.AppendBlob(b, c.Append(nil))
 	}
+	for _, s := range l.sacked { // without a count, so that a state with none is as release 0.5 wrote it
+		b = packed.AppendBlob(b, s.Packet)
+	}
 	return b
 }
 
@@ -130,6 +138,14 @@ func Parse(b []byte) (*State, error) {
 			return nil, err
 		}
 		l.closing = append(l.closing, c)
+	}
+	for r.Len() > 0 {
+		s, ok := segment.Parse(r.Blob())
+		if !ok {
+			r.Failf("a connection holds something other than TCP")
+			break
+		}
+		l.sacked = append(l.sacked, s)
 	}
 	return l, r.Finish()
 }

@@ -43,6 +43,9 @@ func (w *Watch) Unpack(l *State) ([][]byte, error) {
 	for _, c := range l.closing {
 		old.include(flowOf(c.Local, c.Remote))
 	}
+	for _, t := range l.sacked {
+		old.include(receiver(t))
+	}
 	// A restored socket's answer is also the acknowledgement and the window that the old one may have owed. The window
 	// probe that ends repair mode is neither, since its sequence number is too old, but it shows who may owe them.
 	s.drain(0)
@@ -55,6 +58,12 @@ func (w *Watch) Unpack(l *State) ([][]byte, error) {
 	flows := slices.Collect(maps.Keys(old.segments))
 	states := s.insist(flows, s.ask(flows, s.stray, answerPatience))
 	maps.DeleteFunc(states, func(_ flow, state segment.Segment) bool { return state.Has(segment.RST) })
+	for _, t := range l.sacked { // the answers are no news to the peer
+		if states[receiver(t)].Packet != nil {
+			s.give(t)
+			s.drain(0)
+		}
+	}
 	for f, state := range states {
 		old.segments[f] = append(fit(old.segments[f], state), state)
 		s.segments[f] = slices.DeleteFunc(s.segments[f], segment.Segment.Bare)

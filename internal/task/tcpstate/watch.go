@@ -68,6 +68,8 @@ type following struct {
 	overdue   map[flow]overdue // only just after a thaw, while keeping
 	lateAt    time.Time        // when the last long freeze ended
 
+	reassemblies *reassemblies
+
 	roster *roster
 	early  [][]byte // what the kernel sent before Unpack, and Introduce had to read
 }
@@ -124,6 +126,7 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	w.measure(f, s)
 	w.acknowledge(f, s)
 	w.noteWindow(f, s)
+	w.reassemblies.received(f, s)
 	if w.connecting[f] { // until the handshake ends, the kernel answers any echo from another clock with a reset
 		s.HideTimestamps()
 		if s.Has(segment.SYN | segment.RST) {
@@ -157,6 +160,7 @@ func (w *Watch) Sent(packet []byte) {
 	w.mu.Lock()
 	defer w.unlock()
 	w.hideFreeze(f, s)
+	w.reassemblies.sent(f, s)
 	if s.Bare() && !s.Has(segment.RST) {
 		w.kept[f].note(s)
 		w.shut[f].note(s)
@@ -203,7 +207,7 @@ func (w *Watch) startKeeping() {
 
 func (w *Watch) keepAWhile() {
 	w.startKeeping()
-	w.roster = nil
+	w.roster, w.reassemblies = nil, nil
 	var relax *time.Timer
 	relax = time.AfterFunc(keepAfter, func() {
 		w.mu.Lock()
