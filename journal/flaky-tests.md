@@ -118,6 +118,7 @@ Both failed in one run of CI, on a machine that eight others were loading.
 `TestALargeStateArrivesWholeWhateverBecomesOfItsConnection` had a move abort because its target did not answer for 500 ms. Even load did not repeat that: 182 runs passed, 16 of them eight at a time on two cores.
 With a busy loop at nice -20 on one of its two cores, one run of four failed in the same way. The source is right to give up then, and the test is unchanged. The benchmarks' tests no longer run beside the race detector.
 Kubernetes's agents still do, at that priority, but they are seldom busy.
+Nor does a source take its own stall for the target's silence: six runs passed while the whole process was stopped for 0.7 s of every 0.9 s.
 
 **A bench without cores.** `TestRealSocketsAreCarried` failed once in CI, on a crowded machine, with stalls of 4 s. The day's changes to sockets were suspected, so it ran side by side with aa3f1ed0 on four cores.
 

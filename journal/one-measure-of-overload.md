@@ -35,3 +35,4 @@ It is not cured. We guessed that needless retransmissions filled the task's thre
 | All four | 13 to 14 | 195 to 208 |
 
 None comes near 2 s, and A and B slow the recovery from real losses, so all were dropped. They are in the commit "Try four cures for a hot task's storm". One task is served by one thread, and that is the limit.
+[Later counts](bugs/hot-task-storm-outlasts-its-moves.md) showed that the thread is not full, but waits for its core.

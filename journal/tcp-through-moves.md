@@ -225,4 +225,4 @@ The device has no reader, so nobody has the SYN, and Linux's next try can be sec
 - A target's device can overflow while more than 4,096 busy sockets are restored. They then wait for their timers.
 - Emptying goes at the slowest socket's pacing rate, inside the freeze.
 - A listener's clock cannot be steered, so replayed connections lose their timestamps.
-- A receiver's out-of-order queue is not carried by any mover. Its peer finds out as it does for any reneging.
+- Of a receiver's out-of-order queue, [the agents carry](bugs/moved-socket-reneges.md) only what arrived since the preparation. The socket reneges on the rest.

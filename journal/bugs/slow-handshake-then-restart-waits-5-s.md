@@ -17,3 +17,5 @@
 | Hold a late SYN-ACK until the SYN has been repeated | Every connection that opens during a short freeze would take a whole second. |
 | Report that a packet was too big | Linux then resends only segments over the least MTU. |
 | Read the unacknowledged data from the socket | It takes the program's descriptor, and repair mode, which is unsafe while the program runs. |
+| Hold only a SYN-ACK that is 0.6 to 1 s late, since an earlier one leaves a timeout under 2 s | A program that gives `connect` one second would then fail after an ordinary freeze. |
+| Play a simultaneous open, so that the socket times a second handshake | It would lose ECN, and the task's firewall would see a SYN come in. |

@@ -52,3 +52,20 @@ acknowledgements from 44 of 60 to at most 3. The script was played with six move
 | The same, with the report of the duplicate hidden | 1 of 6, on a quieter machine | 2.2 |
 
 In the last two the acknowledgements were prompt, but BBR then paced the late senders at 0.1 to 0.6 Mbit/s. So a cure must spare the sender its resending: deliver all that was held, as an abort does, and not only the first segment.
+
+## Captures of the late messages
+
+The script ran three at a time on four cores, which makes a move take up to 11 s. Alone on four cores it held once with each of 0.5 and a7fe5260.
+
+| Build | Runs that failed | Worst wait, s |
+|---|---|---|
+| 0.5 | 2 of 6 | 2.9 |
+| a7fe5260, side by side with that | 3 of 6 | 2.7 |
+| a7fe5260, with a capture and `ss` | 1 of 6 | 2.4 |
+| No reneging, with both | 1 of 6 | 2.1 |
+
+Those counts do not tell the builds apart. The captures showed two causes.
+
+- **The `cwnd` of 1 followed [reneging](moved-socket-reneges.md),** which is fixed.
+- **The other late senders were slow before the freeze.** While the pre-copy took the cores, their round trips were 1 to 3 s, and BBR's estimate fell as low as 0.3 Mbit/s. It takes about 2 s to climb back.
+  Acknowledgements came throughout, but a message of 128 KiB ended late. That is **open**, and is a case of [a host that is short of CPU](overload-feeds-itself.md).
