@@ -7,6 +7,8 @@ Under containerd the store still calls its task running. Under Podman the task i
 
 **Cause.** `startAgain` takes a container that has had its signal but still runs as needing no start, and settles the note. Only the dead agent was seeing it to its end.
 
-**Still open.** No fix was tried.
+**Fix.** The wrapper's record of the container notes the stop before the signal, with its process and its time. An abort sees every such stop to its end, and asks for a start until a new record has replaced that one.
 
-**Tests.** `agent-killed-in-a-cold-moves-stop-ends-the-container` is expected to fail.
+**Tests.** `agent-killed-in-a-cold-moves-stop-ends-the-container` and `podman-agent-killed-in-a-cold-moves-stop`.
+
+**Cost.** One file in `/run`, and 100 ms in an abort under containerd. An agent that dies just after the signal may repeat it.

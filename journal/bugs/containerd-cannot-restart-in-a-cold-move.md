@@ -6,6 +6,8 @@
 
 **Cause.** The wrapper holds up the deletes of its clean-up at start, for two limits of 5 s.
 
-**Still open.** No fix was tried.
+**Fix.** containerd clears a task away only if `runc ps` lists nothing. While a cold move holds a stopped container, the wrapper lists itself. containerd then answered in 148 ms, and the move committed.
 
-**Tests.** `containerd-cannot-restart-in-a-cold-move` is expected to fail.
+**Tests.** `containerd-cannot-restart-in-a-cold-move`.
+
+**Cost.** `ctr task ps` shows that process meanwhile.

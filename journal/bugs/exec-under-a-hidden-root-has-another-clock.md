@@ -6,6 +6,10 @@
 
 **Cause.** To run an exec on the container's clocks, the wrapper gives runc an edited copy of its state. It looks for that below the root that the call names, and takes its absence for a container that has ended.
 
-**Open.** The wrapper does not know where such a runc keeps its state. A refusal was built and dropped: it failed the exec, so every health check of a moved container would fail.
+**Fix.** If the state is not there, runc is asked about an id too long for a file's name. Its complaint names its root.
+
+**What failed.** A refusal was built and dropped: it failed the exec, so every health check of a moved container would fail.
 
 **Tests.** `exec-under-a-hidden-root-has-another-clock`.
+
+**Cost.** Up to two more calls of runc for each exec under such a script.

@@ -6,6 +6,9 @@
 
 **Cause.** Inferred, not shown: the wrapper holds up the `runc delete` of containerd's clean-up past its 5 s limit, so the bundle stays. `start` lacks the raw task delete that `deleteAll` has for such a leftover.
 
-**Still open.** No fix was tried.
+**Fix.** Before a restart, and as the move ends, the agent unmounts and removes a bundle whose delete was held up and whose task containerd has forgotten.
+The raw delete was a wrong guess: by containerd's source, it needs the shim. To let the clean-up through would unmount the files in mid-copy.
 
-**Tests.** `killed-shim-loses-a-task-whose-cold-move-aborts` is expected to fail.
+**Tests.** `killed-shim-loses-a-task-whose-cold-move-aborts`.
+
+**Cost.** One more call of containerd for a container whose delete was held up.

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/engine/containerd"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/internal/task/wrapper"
@@ -19,6 +21,8 @@ const (
 	sweepEvery = 2 * time.Second
 	// sweepsAtOnce keeps the clearing up after a drain from starving the drain.
 	sweepsAtOnce = 4
+	// startEvery is how often a runtime is asked for a start that it has taken as needless.
+	startEvery = 50 * time.Millisecond
 )
 
 func (m *Mover) poke() {
@@ -164,17 +168,41 @@ func (m *Mover) start(ctx context.Context, engine Engine, n *transit.Note) error
 		if err := containerd.GuardSnapshots(ctx, n); err != nil { // in case containerd was down at the abort
 			return err
 		}
+	}
+	if err := eachStopped(n, func(r *wrapper.Record) error { return r.FinishStop(ctx) }); err != nil { // which a dead agent began
+		return err
+	}
+	if n.Engine() == transit.Containerd {
 		containerd.AwaitClients(ctx, n)
 	}
 	if err := m.saveWithNamespace(n); err != nil {
 		return err
 	}
-	if err := engine.Start(ctx, n); err != nil {
-		if exists, unknown := engine.Exists(ctx, n); exists || unknown != nil {
+	for {
+		if err := engine.Start(ctx, n); err != nil {
+			if exists, unknown := engine.Exists(ctx, n); exists || unknown != nil {
+				return err
+			}
+			return nil
+		}
+		// A runtime that has yet to hear of an exit finds nothing to start.
+		err := eachStopped(n, func(r *wrapper.Record) error { return fmt.Errorf("container %s has not started again", r.ID) })
+		if err == nil || !wait.For(ctx, startEvery) {
+			return err
+		} else if exists, err := engine.Exists(ctx, n); !exists {
 			return err
 		}
 	}
-	return nil
+}
+
+// eachStopped visits the containers that have had the move's signal, and no start since.
+func eachStopped(n *transit.Note, visit func(*wrapper.Record) error) error {
+	return eachRecord(n, func(r *wrapper.Record) error {
+		if n.Container(r.ID).Spared || !r.Stopping() {
+			return nil
+		}
+		return visit(r)
+	})
 }
 
 func (m *Mover) settle(ctx context.Context, engine Engine, n *transit.Note) error {

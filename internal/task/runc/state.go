@@ -3,14 +3,19 @@ package runc
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
 )
 
 // runc keeps a container's state in ROOT/ID/stateName.
@@ -33,6 +38,11 @@ func (r Runtime) StateDir(id string) string { return filepath.Join(cmp.Or(r.Root
 // ReadState returns fs.ErrNotExist if runc has no such container.
 func (r Runtime) ReadState(id string) (*State, error) {
 	text, err := os.ReadFile(filepath.Join(r.StateDir(id), stateName))
+	if errors.Is(err, fs.ErrNotExist) {
+		if r.Root = r.askRoot(); r.Root != "" {
+			text, err = os.ReadFile(filepath.Join(r.StateDir(id), stateName))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +50,20 @@ func (r Runtime) ReadState(id string) (*State, error) {
 	decoder.UseNumber() // since limits take all 64 bits
 	return s, cmp.Or(json.Unmarshal(text, s), decoder.Decode(&s.all))
 }
+
+// askRoot returns the root that runc uses, which a script in its place may set, or "" if it does not say. runc names it
+// only in a complaint, such as that of an id too long for a file's name.
+func (r Runtime) askRoot() string {
+	id := strings.Repeat("x", unix.NAME_MAX+1)
+	_, err := r.Client().State(context.Background(), id)
+	if found := regexp.MustCompile(`(?:stat|open) (/.*)/` + id).FindStringSubmatch(fmt.Sprint(err)); found != nil {
+		return found[1]
+	}
+	return ""
+}
+
+// Runtime returns the one whose Root has the state.
+func (s *State) Runtime() Runtime { return s.runtime }
 
 // ForDump returns the runtime that is to dump a container, whose first process is pid. If it joined its network by a
 // process that has since ended, it gets a copy of its state below root that names its own.

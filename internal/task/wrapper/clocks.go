@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +24,7 @@ const retimedVerb = "retimed"
 func (c call) takeClocks(r *Record) error {
 	const own = "/proc/self/timens_offsets"
 	theirs, err := r.clockOffsets()
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && len(theirs) == 0 { // runc says that it has ended
+	if hasEnded(err) || err == nil && len(theirs) == 0 { // runc says that it has ended
 		return nil
 	}
 	ours, unread := os.ReadFile(own)
@@ -66,7 +65,7 @@ func execRetimed(args []string) error {
 	} else if state.Started, err = startTime(state.Pid); err != nil {
 		return err
 	}
-	retimed, err := state.SaveIn(filepath.Join(r.Runtime.StateDir(r.ID), retimedVerb))
+	retimed, err := state.SaveIn(filepath.Join(state.Runtime().StateDir(r.ID), retimedVerb))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package wrapper
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -47,11 +48,22 @@ func (r *Record) startHold(pidFile string) error {
 
 // awaitCold returns once a container is in no cold move at one of some stages.
 func awaitCold(ref transit.Ref, stages ...transit.Stage) {
-	for {
-		n, _ := transit.Machine.Of(ref) // no move uses a note that cannot be read
-		if n == nil || !n.Cold || !n.Moving() || !slices.Contains(stages, n.Stage) {
-			return
-		}
+	for inCold(ref, stages...) {
 		time.Sleep(noteEvery)
 	}
+}
+
+func inCold(ref transit.Ref, stages ...transit.Stage) bool {
+	n, _ := transit.Machine.Of(ref) // no move uses a note that cannot be read
+	return n != nil && n.Cold && n.Moving() && slices.Contains(stages, n.Stage)
+}
+
+// listHeld answers containerd's ps for a container that a cold move has signalled. As it starts, containerd deletes and
+// unmounts every task that has no process. So once the container's own have ended, this one stands for them.
+func listHeld(r *Record) error {
+	pids, err := r.Runtime.Client().Ps(context.Background(), r.ID)
+	if err != nil || len(pids) == 0 { // older ones take a failure for none
+		pids = []int{os.Getpid()}
+	}
+	return json.NewEncoder(os.Stdout).Encode(pids)
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ const (
 	standInName  = "stand-in" // which that process locks
 	ordersName   = "orders"   // its socket
 	rootName     = "pid"      // of the first process, where the runtime's pid file does not tell
+
+	stopDueName, stopSentName = "stop-due", "stop-sent"
 )
 
 // A Record is what the wrapper knows of a container, from its creation to its deletion.
@@ -76,9 +79,7 @@ func load(dir string) (*Record, error) {
 
 // save replaces whatever an earlier container with the id has left.
 func (r *Record) save(config *specs.Spec) error {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // that clock cannot fail
-	r.Began = now.Nano()
+	r.Began = monotonic().Nanoseconds()
 	text, err := json.Marshal(r)
 	if err := errors.Join(err, r.remove(), os.MkdirAll(r.Dir(), 0o700), runc.WriteConfig(r.Dir(), config)); err != nil {
 		return err
@@ -86,10 +87,24 @@ func (r *Record) save(config *specs.Spec) error {
 	if r.Arrived {
 		err = os.WriteFile(r.path(waitingName), nil, 0o600)
 	}
-	if err := errors.Join(err, os.WriteFile(r.path(recordName+".new"), text, 0o600)); err != nil {
+	if err != nil {
 		return err
 	}
-	return os.Rename(r.path(recordName+".new"), r.path(recordName))
+	return r.replace(recordName, text)
+}
+
+// replace lets no reader see half a file.
+func (r *Record) replace(name string, text []byte) error {
+	if err := os.WriteFile(r.path(name+".new"), text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(r.path(name+".new"), r.path(name))
+}
+
+func monotonic() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // that clock cannot fail
+	return time.Duration(now.Nano())
 }
 
 func (r *Record) remove() error {

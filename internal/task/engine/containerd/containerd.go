@@ -264,12 +264,16 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 		if err != nil {
 			return err
 		}
-		err = ignoreMissing(task.Kill(lasting, signal))     // it may have ended of another's signal
-		if n.Container(c.ID()).Spared = false; err != nil { // which may have come after the signal
+		record, err := wrapper.Find(n.Container(c.ID()).Ref)
+		if err != nil {
+			return err
+		} else if err := record.BeginStop(signal, timeout); err != nil {
 			return err
 		}
-		overdue := time.AfterFunc(timeout, func() { _ = task.Kill(lasting, syscall.SIGKILL, client.WithKillAll) }) // it may have just ended
-		defer overdue.Stop()
+		n.Container(c.ID()).Spared = false
+		if err := record.FinishStop(lasting); err != nil {
+			return err
+		}
 		status := <-exited
 		return status.Error()
 	})
@@ -294,7 +298,7 @@ func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 		return err
 	}
 	for began := time.Now(); ; {
-		if err = ifSheltered(ctx, n, shelter.lease, shelter.revive); err == nil {
+		if err = ifSheltered(ctx, n, shelter.lease, shelter.revive, shelter.clearBundles); err == nil {
 			err = e.start(ctx, n, s)
 		}
 		if err == nil || s == nil || time.Since(began) > clientPatience || !wait.For(ctx, clientPoll) {

@@ -156,10 +156,8 @@ func AwaitClients(ctx context.Context, n *transit.Note) {
 		}
 		return errors.New("a client has deleted its task")
 	}
-	for each(ctx, n, busy) != nil {
-		if !wait.For(ctx, clientPoll) {
-			return
-		}
+	for pause := clientGrace; wait.For(ctx, pause) && each(ctx, n, busy) != nil; { // it may have only just ended
+		pause = clientPoll
 	}
 }
 
@@ -195,6 +193,8 @@ func (s shelter) leave(ctx context.Context, c *client.Client, n *transit.Note) e
 	}); err != nil {
 		return err
 	} else if err := c.LeasesService().Delete(ctx, leases.Lease{ID: n.Token}, leases.SynchronousDelete); ignoreMissing(err) != nil {
+		return err
+	} else if err := s.clearBundles(ctx, c, n); err != nil {
 		return err
 	}
 	return os.Remove(shelterPath(n)) // which is synced with the note's next change

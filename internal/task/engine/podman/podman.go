@@ -413,10 +413,13 @@ func (c container) stop(ctx context.Context, noted *transit.Container) error {
 	if err != nil {
 		return err
 	}
-	if err := record.Runtime.Stop(ctx, c.ID, first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
+	if err := record.BeginStop(first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
 		return err
 	}
 	noted.Spared = false
+	if err := record.FinishStop(ctx); err != nil {
+		return err
+	}
 	return record.Runtime.Delete(ctx, c.ID)
 }
 
