@@ -146,7 +146,7 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	if err := o.completeSockets(ids); err != nil {
 		return err
 	}
-	if o.Inventory == nil { // as from a supervisor of 0.5, which lets a database go
+	if o.Inventory == nil && tree.Container { // as from a host of 0.5, which lets a database go
 		return checkDatabasesKnown(tree)
 	} else if err := o.Databases.translate(ids); err != nil {
 		return err

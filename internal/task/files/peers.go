@@ -86,6 +86,14 @@ func (u *users) askPeers(machine, task string, due func(socket string) bool) err
 	if machine == "" {
 		return nil
 	}
+	return eachPeersNote(machine, due, func(m message) {
+		if m.other != task && !u.peers[m.path].use.has(changed) { // its own copy that has left may not have ended yet
+			u.peers[m.path] = peerUse{m.other, use(m.offset)}
+		}
+	})
+}
+
+func eachPeersNote(machine string, due func(socket string) bool, visit func(message)) error {
 	return withSockets(machine, func(dir string) error {
 		entries, err := os.ReadDir(dir)
 		for _, e := range entries {
@@ -97,9 +105,7 @@ func (u *users) askPeers(machine, task string, due func(socket string) bool) err
 				return fmt.Errorf("ask another task's supervisor which files it uses: %w", err)
 			}
 			for _, m := range notes {
-				if m.other != task && !u.peers[m.path].use.has(changed) { // its own copy that has left may not have ended yet
-					u.peers[m.path] = peerUse{m.other, use(m.offset)}
-				}
+				visit(m)
 			}
 		}
 		return err

@@ -185,6 +185,11 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 	if died && !exists(SocketPath(t)) { // Resume must still find that out
 		err = errors.Join(err, unix.Mknod(SocketPath(t), unix.S_IFSOCK|0o600, 0))
 	}
+	if err != nil {
+		return report, err
+	}
+	unreported, err := auditObstacles(ctx, t)
+	report.Obstacles = append(report.Obstacles, unreported...)
 	return report, err
 }
 
@@ -194,7 +199,7 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		if err := cmp.Or(checkNotFrom04(ctx, t), showTo04(ctx, t)); err != nil {
 			return err
 		}
-		return s.PrepareCheckpoint(m.warning(ctx, t), t, preface)
+		return audited(ctx, t, func() error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
 	})
 	if absent(err) {
 		return errUnsupervised

@@ -27,10 +27,14 @@ func (*Mover) CheckTarget(_ context.Context, t mover.Task, needs []byte) (all []
 		return nil, err
 	}
 	inTheWay, err := files.CheckTarget(files.Task{Ledger: ledger, Machine: t.Dir, Name: t.ID.String()}, needs)
-	for _, o := range inTheWay {
+	return append(all, fileObstacles(inTheWay)...), err
+}
+
+func fileObstacles(found []*files.Obstacle) (all []mover.Obstacle) {
+	for _, o := range found {
 		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}
-	return all, err
+	return all
 }
 
 // Demands implements headroom.Forecaster.

@@ -40,7 +40,8 @@ type connection struct {
 	// record is zero if it is wrong, or if the VFS takes no POSIX locks and so keeps none.
 	record uint64
 	// wrong says that its record has another ID than its descriptor.
-	wrong bool
+	wrong    bool
+	recorded ID
 	// spares are closed connections' descriptors, which stay open while the process has a lock.
 	spares []int
 	// goCloser is the address of unixClose, if this SQLite has been translated to Go.
@@ -60,7 +61,7 @@ func (m *memory) connection(at uint64, files map[int]File) (connection, bool) {
 		return c, true
 	}
 	inode := load[unixInodeInfo](m, f.Inode)
-	if c.wrong = inode.ID != file.ID; c.wrong {
+	if c.recorded, c.wrong = inode.ID, inode.ID != file.ID; c.wrong {
 		return c, true
 	}
 	for _, next := range inode.Unused {

@@ -1,0 +1,94 @@
+package criu
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
+
+	"perch.example/perch/internal/task/criu/sqlite"
+	"perch.example/perch/mover"
+)
+
+// This file does from outside what a supervisor of 0.5 leaves undone.
+
+// Below returns the processes under a program's supervisor, and whether any has detached itself from the first.
+func Below(supervisor int) (all []int, detached bool, err error) {
+	children, err := childrenOf(supervisor)
+	for _, child := range children {
+		below, unlisted := tree(child)
+		all, err = append(all, below...), cmp.Or(err, unlisted)
+	}
+	return all, len(children) > 1, err
+}
+
+// ForeseeDatabases returns those of running processes for which a target would refuse them.
+func ForeseeDatabases(pids []int) (all []mover.Obstacle) {
+	for _, pid := range pids {
+		s, err := readStatus(pid)
+		if err == nil && !s.ended {
+			err = checkDatabases(Tree{still: []process{{pid: pid, status: s}}})
+		}
+		if o, is := errors.AsType[mover.Obstacle](err); is { // the target meets any other failure
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
+func (o *omitted) isProgramOf05(tree Tree) bool { return o.Inventory == nil && !tree.Container }
+
+// recoverGhosts comes before the restore, once the program's directories have arrived.
+func (o *omitted) recoverGhosts(tree Tree, images Images) (err error) {
+	if o.isProgramOf05(tree) {
+		o.Ghosts, err = renameGhosts(tree, images)
+	}
+	return err
+}
+
+// recoverDatabases finds in a restored program the records that its source has not sent. That source stopped it anywhere,
+// so the move fails if that was while SQLite had a file's numbers in hand.
+func (o *omitted) recoverDatabases(tree Tree, images Images) error {
+	if !o.isProgramOf05(tree) {
+		return nil
+	}
+	return tree.eachProcess(func(pid int, state status) error {
+		suspects, files, err := listSuspects(process{pid: pid, status: state})
+		if err != nil || len(suspects) == 0 {
+			return err
+		}
+		var survey sqlite.Survey
+		threads, err := dumpedThreads(pid, images)
+		if err == nil {
+			err = survey.Recover(pid, files, threads)
+		}
+		if errors.Is(err, sqlite.ErrBusy) {
+			err = withRemedy(err, "try again")
+		}
+		if err != nil {
+			return fmt.Errorf("process %q: %w", state.name, err)
+		}
+		return o.Databases.add(state.ownID, suspects, &survey)
+	})
+}
+
+// dumpedThreads returns a restored process's as they were at the source, since a restore takes each out of its system call.
+func dumpedThreads(pid int, images Images) (all []sqlite.Thread, _ error) {
+	tids, err := threadsOf(pid)
+	for _, tid := range tids {
+		s, err := readStatus(tid)
+		if err != nil {
+			return nil, err
+		}
+		var thread core.CoreEntry
+		if _, err := readImage(images.core(s.ownID), &thread); err != nil {
+			return nil, err
+		}
+		r := thread.GetThreadInfo().GetGpregs()
+		all = append(all, sqlite.Thread{
+			Call: int64(r.GetOrigAx()), Args: [6]uint64{r.GetDi(), r.GetSi(), r.GetDx(), r.GetR10(), r.GetR8(), r.GetR9()}, Stack: r.GetSp(), PC: r.GetIp(),
+		})
+	}
+	return all, err
+}
