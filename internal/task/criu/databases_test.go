@@ -101,6 +101,26 @@ func TestARecordOfAnotherFileIsAnObstacle(t *testing.T) {
 	}
 }
 
+func TestATargetRecoversOneRecordOfAFileButNotTwo(t *testing.T) {
+	tree := stoppedPython(t, "import sqlite3; db = sqlite3.connect('db')")
+	former := sqlite.ID{Dev: 1, Ino: 2}
+	must(0, sqlite.Translate(tree.Root, must(readDatabases(tree)).Records[tree.Root], func(int) (sqlite.ID, error) { return former, nil }))
+	recovered := func(tree Tree) (found databases, _ error) {
+		var survey sqlite.Survey
+		suspects, files, err := listSuspects(process{pid: tree.Root})
+		must(0, errors.Join(err, survey.Recover(tree.Root, files, must(stoppedThreads(tree.Root)))))
+		err = found.add(tree.Root, suspects, &survey)
+		return found, err
+	}
+	if got := must(recovered(tree)).Records[tree.Root]; len(got) != 1 || got[0].ID != former {
+		t.Errorf("the records are %v", got)
+	}
+	const split = "import sqlite3; fd = os.dup(0); os.close(fd); both = sqlite3.connect('db'), sqlite3.connect('other'); os.dup2(fd, fd + 1)"
+	if _, err := recovered(stoppedPython(t, split)); err == nil {
+		t.Error("two records of one file passed")
+	}
+}
+
 func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 	tree := python(t, withDatabase+"print()\nwhile not os.path.exists('enough'): os.stat('db')")
 	tree.findDatabases()

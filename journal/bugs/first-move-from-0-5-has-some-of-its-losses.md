@@ -1,0 +1,14 @@
+# The first move of a program that 0.5 started still has some of that release's losses
+
+**Found by** an independent test of upgrades under load, and by playing more scripts with `STARTED_BY`. It is open. [The audit](programs-of-0-5-kept-its-losses.md) does not cover these:
+
+| Script | Why |
+|---|---|
+| `program-of-0-5-moves-cold-without-its-settings` | 0.5's recorder forgets reads in `/etc`, so nobody knows what the program needs. |
+| `program-of-0-5-takes-anothers-file` | It does not note that another has made a name again. |
+| `program-of-0-5-overwrites-a-file-that-it-only-read` | Its ledger counts such a file as left behind. Correcting the ledger after the move was not tried. |
+| `program-of-0-5-drops-pycache`, `program-of-0-5-frees-reserved-room` | The audit could see both, but would refuse most Python programs and many databases, which lose nothing that they need. |
+| `program-of-0-5-fills-a-hole`, `program-of-0-5-fails-on-what-it-saves-at-the-stop` | They arise during the move. The first takes more room, and the second aborts. |
+
+The audit looks at a running program, so it misses what begins in the moment before the freeze. Of the processes' own state it checks only databases: 0.5 sends no [inventory](../inventory.md).
+Not every script of a fixed bug has been played this way.
