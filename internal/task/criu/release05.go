@@ -27,14 +27,24 @@ func Below(supervisor int) (all []int, detached bool, err error) {
 func ForeseeDatabases(pids []int) (all []mover.Obstacle) {
 	for _, pid := range pids {
 		s, err := readStatus(pid)
-		if err == nil && !s.ended {
-			err = checkDatabases(Tree{still: []process{{pid: pid, status: s}}})
+		if p := (process{pid: pid, status: s}); err == nil && !s.ended && !isRecoverable(p) {
+			err = checkDatabases(Tree{still: []process{p}})
 		}
 		if o, is := errors.AsType[mover.Obstacle](err); is { // the target meets any other failure
 			all = append(all, o)
 		}
 	}
 	return all
+}
+
+// isRecoverable reports whether each database has a record, if only with the numbers of a host that 0.5 moved it from.
+func isRecoverable(p process) bool {
+	var survey sqlite.Survey
+	suspects, files, err := listSuspects(p)
+	if err = cmp.Or(err, survey.Recover(p.pid, files, nil)); err == nil {
+		err = new(databases).add(p.ownID, suspects, &survey)
+	}
+	return err == nil || errors.Is(err, sqlite.ErrBusy)
 }
 
 func (o *omitted) isProgramOf05(tree Tree) bool { return o.Inventory == nil && !tree.Container }
