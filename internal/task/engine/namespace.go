@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
@@ -107,5 +109,20 @@ func repin(n *transit.Note) error {
 
 func unpin(path string) error {
 	_ = unix.Unmount(path, unix.MNT_DETACH) // if it is still mounted, the removal fails
-	return os.RemoveAll(path)
+	if err := os.RemoveAll(path); !errors.Is(err, unix.EBUSY) {
+		return err
+	}
+	// `ip netns add` binds the directory on itself, which hides a second mount where no path leads. In a copy of the mounts
+	// that one can be uncovered, and removing its file there detaches it everywhere.
+	return cmp.Or(spare.Thread(func() error {
+		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+			return os.NewSyscallError("unshare", err)
+		} else if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+			return os.NewSyscallError("mount", err)
+		}
+		for unix.Unmount(filepath.Dir(path), unix.MNT_DETACH) == nil {
+			_ = unix.Unmount(path, unix.MNT_DETACH) // as above
+		}
+		return os.RemoveAll(path)
+	}), os.RemoveAll(path))
 }
