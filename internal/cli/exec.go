@@ -9,11 +9,13 @@ import (
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/supervisor"
@@ -72,9 +74,15 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 	defer func() { _ = namespace.Close() }()
 	here, left := context.WithCancel(context.WithoutCancel(ctx)) // an interrupt is the command's to act on
 	defer left()
+	hasLeft := func() bool { // a namespace that a move made keeps its device, and loses only its record
+		fate, err := machine.Fate(attachment)
+		return err == nil && fate != records.Attached || !attachment.Exists()
+	}
 	go func() {
-		if attachment.WaitRemoved(here) == nil {
-			left()
+		for wait.For(here, 200*time.Millisecond) {
+			if hasLeft() {
+				left()
+			}
 		}
 	}()
 	signals := make(chan os.Signal, 1)
@@ -83,9 +91,11 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 	cmd := exec.CommandContext(here, args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), "PERCH_ADDRESS="+id.String())
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = a.stdin, a.stdout, a.stderr
-	if err := supervisor.Visit(namespace, machine.Dir(), cmd); err != nil {
+	mounts, err := supervisor.Visit(namespace, machine.Dir(), cmd)
+	if err != nil {
 		return err
 	}
+	defer func() { _ = mounts.Close() }()
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
 	for {
@@ -93,8 +103,8 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 		case sig := <-signals:
 			_ = cmd.Process.Signal(sig) // it may have just ended
 		case err := <-ended:
-			if err != nil && !attachment.Exists() {
-				return fmt.Errorf("task %v has left this machine, or ended", id)
+			if err != nil && hasLeft() {
+				return errors.Join(fmt.Errorf("task %v has left this machine, or ended", id), netns.EndVisitors(mounts))
 			} else if cmd.ProcessState == nil {
 				return err
 			}

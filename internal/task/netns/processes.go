@@ -96,7 +96,23 @@ func EndProcesses(namespace *os.File, grace time.Duration) error {
 			return nil
 		}
 	}
-	left, err := inside.outlast(endPatience, unix.SIGKILL)
+	return inside.kill()
+}
+
+// EndVisitors kills the processes that have a mount namespace which was made for them.
+func EndVisitors(mounts *os.File) error {
+	theirs, err := mounts.Stat()
+	if err != nil {
+		return err
+	}
+	return choice(func(pid int) (bool, error) {
+		its, _ := os.Stat(fmt.Sprintf("/proc/%d/ns/mnt", pid)) // or it has ended, or is not ours
+		return os.SameFile(its, theirs), nil
+	}).kill()
+}
+
+func (c choice) kill() error {
+	left, err := c.outlast(endPatience, unix.SIGKILL)
 	if left && err == nil {
 		return errors.New("a process that was killed has yet to end")
 	}

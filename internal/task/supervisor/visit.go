@@ -2,28 +2,31 @@ package supervisor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // Visit starts a command in a task's network namespace, with the tasks' resolver. In all else it is the caller's.
-func Visit(namespace *os.File, machineDir string, cmd *exec.Cmd) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends with its namespaces
-		err := enterNetwork(namespace, machineDir)
-		if err != nil {
-			result <- fmt.Errorf("enter the task's network: %w", err)
-			return
+// It returns the mount namespace that the command shares only with its descendants.
+func Visit(namespace *os.File, machineDir string, cmd *exec.Cmd) (mounts *os.File, _ error) {
+	err := spare.Thread(func() error {
+		if err := enterNetwork(namespace, machineDir); err != nil {
+			return fmt.Errorf("enter the task's network: %w", err)
+		} else if mounts, err = os.Open("/proc/thread-self/ns/mnt"); err != nil {
+			return err
+		} else if err := cmd.Start(); err != nil {
+			return errors.Join(err, mounts.Close())
 		}
-		result <- cmd.Start()
-	}()
-	return <-result
+		return nil
+	})
+	return mounts, err
 }
 
 func enterNetwork(namespace *os.File, machineDir string) error {
