@@ -12,3 +12,4 @@
 
 The audit looks at a running program, so it misses what begins in the moment before the freeze. Of the processes' own state it checks only databases: 0.5 sends no [inventory](../inventory.md).
 Not every script of a fixed bug has been played this way.
+A supervisor that the agent cannot see, or that has another root, gets no audit.

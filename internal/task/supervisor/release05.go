@@ -47,18 +47,22 @@ type findings struct {
 // auditOf returns nil unless a task is a program with such a supervisor.
 func auditOf(t mover.Task) (*audit, error) {
 	socket, err := os.Lstat(SocketPath(t))
-	if errors.Is(err, fs.ErrNotExist) || t.Container != "" || t.NetNS == nil || err == nil && socket.Mode()&after05 != 0 {
+	isContainer := t.Container != "" || exists(containerNote(t))
+	if errors.Is(err, fs.ErrNotExist) || isContainer || t.NetNS == nil || err == nil && socket.Mode()&after05 != 0 {
 		return nil, nil
 	}
 	network, unknown := t.NetNS.Stat()
 	all, unlisted := procfs.AllProcs()
-	if err := cmp.Or(err, unknown, unlisted); err != nil {
+	root, rootless := os.Stat("/")
+	if err := cmp.Or(err, unknown, unlisted, rootless); err != nil {
 		return nil, fmt.Errorf("find the task's supervisor: %w", err)
 	}
 	var found *audit
 	outermost := math.MaxInt // since a program could pose as one, in a PID namespace of its own
 	for _, p := range all {
 		if its, _ := os.Stat(fmt.Sprintf("/proc/%d/ns/net", p.PID)); !os.SameFile(its, network) {
+			continue
+		} else if its, _ := os.Stat(fmt.Sprintf("/proc/%d/root", p.PID)); !os.SameFile(its, root) { // the audit must not run in a container's files
 			continue
 		}
 		args, _ := p.CmdLine() // or it has ended
