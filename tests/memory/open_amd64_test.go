@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -52,4 +53,13 @@ func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
 
 func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
 	newKeeper(t, "accepted_name").expectLost("unix-connection-loses-its-listeners-name")
+}
+
+func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
+	r := newKeeper(t, "old_ring")
+	err := r.tryMove(new(move))
+	if r.expectKept(); err != nil && !strings.Contains(err.Error(), "too many") {
+		t.Fatal(err)
+	}
+	known.Fails(t, "node-that-has-served-millions-never-moves-live", err)
 }

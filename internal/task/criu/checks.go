@@ -48,6 +48,8 @@ var checks = []check{
 	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
 	{at: running, tree: checkNoJavaChild(briefChild)},
+	{at: running, tree: confirmed(checkRings), remedy: "close it"},
+	{at: held, tree: checkStoppedRings},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles},
 	{at: running, tree: checkDescriptors, remedy: "close it"},

@@ -35,7 +35,7 @@ type taken struct {
 	sets        []epollSet
 }
 
-// takeConnections chooses those of a tree that cannot run, and drops them from its lists.
+// takeConnections chooses those of a tree that cannot run, and drops them from its lists. It hides io_urings too.
 func takeConnections(tree Tree, images Images, s *screen) (all []taken, err error) {
 	holders := map[string]int{}
 	for _, p := range tree.still {
@@ -48,13 +48,14 @@ func takeConnections(tree Tree, images Images, s *screen) (all []taken, err erro
 		t, err := choose(tree, p, sockets)
 		if err != nil {
 			return nil, err
-		} else if t.connections == nil {
-			continue
 		}
 		rest := t.rest(p.descriptors)
-		if err := s.showOnly(p, slices.DeleteFunc(slices.Clone(rest), func(d descriptor) bool { return d.name == epollName }), images); err == nil {
+		shown := slices.DeleteFunc(slices.Clone(rest), func(d descriptor) bool { return d.name == ringName || d.name == epollName && t.connections != nil })
+		if len(shown) == len(p.descriptors) {
+			continue
+		} else if err := s.showOnly(p, shown, images); err == nil && t.connections != nil {
 			all, tree.still[i].descriptors = append(all, t), rest
-		} else if !errors.Is(err, errUnusual) {
+		} else if err != nil && !errors.Is(err, errUnusual) {
 			return nil, err
 		}
 	}

@@ -143,15 +143,18 @@ func (t *Tree) findDatabases() {
 	}
 }
 
-// stopWhenMovable lets a tree run on for a moment whenever the stop has caught a JVM with a child, or SQLite with a file's
-// numbers in hand or with a descriptor that has no connection yet.
+// stopWhenMovable lets a tree run on for a moment whenever the stop has caught a JVM with a child, an io_uring in use or in two processes,
+// or SQLite with a file's numbers in hand or with a descriptor that has no connection yet.
 func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 	const fewest, patience, longest = 50, 500 * time.Millisecond, 5 * time.Second
 	for tries, began := 1, time.Now(); ; tries++ {
 		told, err := b.stopBetweenEvents(tree)
 		if err != nil {
 			return told, err
-		} else if err = checkNoJavaChild(0)(tree); err == nil && tree.databases != nil {
+		} else if err = checkNoJavaChild(0)(tree); err == nil && tree.hasRings {
+			err = checkStoppedRings(tree)
+		}
+		if err == nil && tree.databases != nil {
 			err = tree.databases.update(tree, true)
 			stamp.At("source: databases surveyed")
 		}

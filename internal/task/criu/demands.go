@@ -20,6 +20,7 @@ const demandPrefix = "state for release 0.6/"
 func (o *omitted) demands() (all []string) {
 	for what, has := range map[string]bool{
 		"open SQLite databases":          o.Databases.changeable,
+		"an io_uring":                    o.Rings != nil,
 		"an O_TMPFILE":                   o.Unnamed != nil,
 		"a waiting stop signal":          o.Stops != nil,
 		"another user's Unix connection": slices.ContainsFunc(o.Peers, func(p unixPeer) bool { return p.foreign }),

@@ -101,7 +101,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	if err != nil {
 		return fmt.Errorf("name the task's deleted files: %w", err)
 	}
-	found.Services, found.Ghosts = h.services, ghosts
+	found.Services, found.Ghosts, found.Rings = h.services, ghosts, f.memory[i].rings
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
 		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images), f.memory[i].correct(images)); err != nil {

@@ -15,8 +15,8 @@ import (
 
 // This file finds, while a task runs, what would otherwise stop its move only in the freeze.
 
-// dumpable are the kinds of descriptor without a file that CRIU knows.
-var dumpable = []string{"[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[fanotify]", "[pidfd]", "inotify", "bpf-map"}
+// dumpable are the kinds of descriptor without a file that CRIU knows, and one that rings.go carries.
+var dumpable = []string{"[io_uring]", "[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[fanotify]", "[pidfd]", "inotify", "bpf-map"}
 
 // checkDescriptors fails if a tree has one that cannot be carried for as long as it is open.
 func checkDescriptors(tree Tree) error {

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -29,6 +30,7 @@ type departure struct {
 	jobs errgroup.Group
 	screen
 	warned bool
+	rings  []ring
 	code   map[int]sharedCode // by the processes' own ids
 }
 
@@ -93,10 +95,10 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 			return out.stream(imagePrefix(tree)+layoutName, func(to io.Writer) error { return json.NewEncoder(to).Encode(layout) })
 		})
 	})
-	d.code = map[int]sharedCode{}
+	d.code, d.rings = map[int]sharedCode{}, nil
 	for i := 0; i < len(processes) && err == nil; i++ {
 		text, staged := smaps[processes[i]]
-		if err = d.showAreas(processes[i], text, images); staged {
+		if err = d.showAreas(tree.Root, processes[i], text, images); staged {
 			err = cmp.Or(err, d.spareSearch(processes[i], images))
 		}
 	}
@@ -104,12 +106,23 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 }
 
 // showAreas gives CRIU another list of a process's areas, if it needs one. smaps is nil if none is staged.
-func (d *departure) showAreas(p precopy.Process, smaps []byte, images Images) error {
+func (d *departure) showAreas(root int, p precopy.Process, smaps []byte, images Images) error {
 	code, err := findSharedCode(p.PID)
-	if err == nil && code != nil {
-		if d.code[p.OwnID] = code; smaps == nil {
-			smaps, err = readProc(procPath(p.PID, "smaps"))
-		}
+	if code != nil {
+		d.code[p.OwnID] = code
+	}
+	areas := smaps
+	if err == nil && areas == nil {
+		areas, err = readProc(procPath(p.PID, "maps"))
+	}
+	hasRings := bytes.Contains(areas, []byte(ringName))
+	if err == nil && smaps == nil && (hasRings || code != nil) {
+		smaps, err = readProc(procPath(p.PID, "smaps"))
+	}
+	if err == nil && hasRings {
+		var rings []ring
+		rings, err = readRings(root, p.PID)
+		d.rings, smaps = append(d.rings, rings...), withoutRings(smaps)
 	}
 	if err != nil || smaps == nil {
 		return err

@@ -26,6 +26,7 @@ type omitted struct {
 	Peers       []unixPeer    `json:"peers,omitempty"`
 	Stops       []waitingStop `json:"stops,omitempty"`
 	Unnamed     []unnamedFile `json:"unnamed,omitempty"`
+	Rings       []ring        `json:"rings,omitempty"`
 	Terminals   []uint32      `json:"terminals,omitempty"`
 	Told        []toldSet     `json:"told,omitempty"`
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
@@ -85,6 +86,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 			o.Sleeps[i].End += source.behind
 		}
 		o.Sleeps[i].tid = ids[s.Thread]
+	}
+	if err := remakeRings(ids, o.Rings); err != nil {
+		return fmt.Errorf("restore an io_uring: %w", err)
 	}
 	for _, f := range o.Files {
 		if f.BoundAs == "" {

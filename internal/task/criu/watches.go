@@ -24,12 +24,13 @@ func isWatch(name string) bool {
 	return name == inotifyName || name == "anon_inode:[fanotify]"
 }
 
-// findWatches notes those of a running tree, so that the brake need not search in the freeze.
+// findWatches notes those of a running tree, and whether it has an io_uring, so that the brake need not search in the freeze.
 func (t *Tree) findWatches() error {
 	return eachDescriptor(*t, func(d descriptor) error {
 		if isWatch(d.name) {
 			t.watches = append(t.watches, d)
 		}
+		t.hasRings = t.hasRings || d.name == ringName
 		return nil
 	})
 }

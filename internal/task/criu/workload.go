@@ -27,7 +27,8 @@ type Tree struct {
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
 	// watches are those on files that it had as its move began.
-	watches []descriptor
+	watches  []descriptor
+	hasRings bool // as findWatches has found
 	// databases has what is known of its processes that use SQLite.
 	databases *databaseSurvey
 	// settings are those of its network namespace, in the freeze.

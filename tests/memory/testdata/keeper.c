@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
+#include <linux/io_uring.h>
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <net/route.h>
@@ -53,6 +54,8 @@ static void await_move(void) {
 	name("ready");
 	while (sigwaitinfo(&set, 0) < 0) {}
 }
+
+static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
 
 static void rest(void) { for (;;) pause(); }
 
@@ -635,9 +638,51 @@ static int route_watcher(void) {
 	return read(fd, &route, sizeof route) < 0;
 }
 
-// The rest cannot be carried.
+struct ring { int fd; struct io_uring_params at; char *memory; struct io_uring_sqe *requests; };
 
-static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
+#define WORD(r, name) (*(volatile unsigned *)((r).memory + (r).at.name))
+
+static struct ring new_ring(void) {
+	struct ring r = {0};
+	r.fd = syscall(SYS_io_uring_setup, 256, &r.at);
+	r.memory = mmap(0, r.at.sq_off.array + 1024, RW, MAP_SHARED, r.fd, 0);
+	r.requests = mmap(0, 256 * 64, RW, MAP_SHARED, r.fd, IORING_OFF_SQES);
+	for (int i = 0; r.fd >= 0 && i < 256; i++) (&WORD(r, sq_off.array))[i] = i;
+	return r;
+}
+
+static void queue(struct ring r, struct io_uring_sqe request) { r.requests[WORD(r, sq_off.tail)++ % 256] = request; }
+
+static int submit(struct ring r) { return syscall(SYS_io_uring_enter, r.fd, 256, 0, 0, 0, 0); }
+
+static int ring_after(unsigned requests) { // with one result that it has yet to read, and one request that it has yet to submit
+	struct ring r = new_ring();
+	if (r.fd < 0) return 0;
+	struct epoll_event event = {EPOLLIN};
+	struct io_uring_sqe add = {IORING_OP_EPOLL_CTL, .fd = epoll_create1(0), .off = eventfd(1, 0), .addr = (long)&event, .len = EPOLL_CTL_ADD, .user_data = 7};
+	while (WORD(r, sq_off.tail) < requests) WORD(r, sq_off.tail) += 256, WORD(r, cq_off.head) += submit(r);
+	queue(r, add), submit(r), queue(r, add);
+	await_move();
+	struct io_uring_cqe *results = (void *)(r.memory + r.at.cq_off.cqes);
+	return submit(r) == 1 && WORD(r, cq_off.head) == requests && WORD(r, cq_off.tail) == requests + 2 && WORD(r, sq_off.head) == requests + 2 &&
+		results[0].user_data == 7 && !results[0].res && results[1].res == -EEXIST && fcntl(r.fd, F_GETFD) == FD_CLOEXEC;
+}
+
+static int idle_ring(void) { return ring_after(1024); }
+
+static int old_ring(void) { return ring_after(1 << 22); }
+
+static int busy_ring(void) { // which is refused
+	struct ring r = new_ring();
+	return stays(r.fd >= 0 && (queue(r, (struct io_uring_sqe){IORING_OP_POLL_ADD, .fd = eventfd(0, 0), .poll_events = POLLIN}), submit(r)));
+}
+
+static int ring_with_eventfd(void) { // as this is
+	struct ring r = new_ring();
+	return stays(!syscall(SYS_io_uring_register, r.fd, IORING_REGISTER_EVENTFD, &(int){eventfd(0, 0)}, 1));
+}
+
+// The rest cannot be carried.
 
 static int mapping_keeps_lock(void) {
 	int fd = new_file();
@@ -751,6 +796,10 @@ int main(int count, char **words) {
 	HABIT(javas_inherited_child);
 	HABIT(javas_child);
 	HABIT(route_watcher);
+	HABIT(idle_ring);
+	HABIT(old_ring);
+	HABIT(busy_ring);
+	HABIT(ring_with_eventfd);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);

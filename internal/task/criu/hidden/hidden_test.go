@@ -34,3 +34,9 @@ func TestOneThreadsKeysAreFound(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTheRingOfAProcessThatHasGoneIsEmpty(t *testing.T) {
+	if ring, err := (Thread{}).File(3).Ring(); ring != (Ring{}) || err != nil {
+		t.Error(ring, err)
+	}
+}
