@@ -20,5 +20,6 @@
 
 `precopy-keeps-a-new-mapping-from-merging` shows it. Linux merges neighbouring areas only if their flags agree, and tracking is a flag. So a new mapping stays apart from an older one, and an `mremap` of both fails with `EFAULT`. If it is written before the next round registers it, it may never merge.
 No event tells of a mapping in a hole. Tracing every call would slow the task throughout its rounds, and a seccomp filter could not be taken off again.
+Soft-dirty bits need no registration, but the test kernel is built without them. That leaves comparing all private memory in the freeze, which would lengthen every freeze with the size of its task. It was not built.
 
 Linux does not promise that merge. With no move at all, the same `mremap` failed in a forked child that had inherited the older mapping, and after a gap between two written mappings was filled. A mapping that grows by `mremap` is one area, and is not affected.

@@ -15,4 +15,6 @@ The refusal of a connection from another user is gone.
 **Cost.** A visit to each holder of such a connection, in the freeze. An earlier release as the target ignores the new field, so a connection from another user comes with a stream at which that fails. Another user's connection that has yet to be accepted ends the freeze.
 
 **What is left.** The note holds a process, and not its number, so one that has ended cannot be named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.
-CRIU's source also showed that an accepted connection loses its listener's name, which only that listener could give it again (`unix-connection-loses-its-listeners-name`, `TestAnAcceptedUnixConnectionKeepsItsName`). That was not attempted.
+CRIU's source also showed that an accepted connection loses its listener's name, which only that listener could give it again (`unix-connection-loses-its-listeners-name`, `TestAnAcceptedUnixConnectionKeepsItsName`).
+The target now makes it through the restored listener, whose backlog is one connection meanwhile (`accepted_name`, `accepted_path` and the guard `served_and_waiting`). That costs one more visit for each, and five for one within a process.
+The bug stays open where that listener cannot serve: it or the client has closed, another connection waits in it, it has `O_ASYNC`, or the client has no `/proc` or no right to its file.
