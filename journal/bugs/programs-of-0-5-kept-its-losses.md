@@ -14,6 +14,7 @@ Scripts of twelve more fixed bugs failed when 0.5 started their programs.
 | The source's agent | A later supervisor's socket has the sticky bit. For any other, a dry run starts an audit, and a move starts one before the copy and one after. |
 | The audit | It is a process with a copy of the supervisor's mounts. It gets the record of files by asking as a peer, and runs today's listing, with all its refusals. It adds three for what today's code would carry. |
 | The same, before a daemon's cold stop | It sets the access time of each file that the program has changed. 0.5's last round sees a new ctime, and reads the file again. |
+| The source's agent, after the dump | It refuses an fcntl lock that a worker took through an inherited descriptor, which CRIU's image lacks. The audit foresees one that lasts. |
 | The target | It renames the ghosts in the images. It finds SQLite's records in the restored memory, takes the old numbers from them, and judges by the dumped registers whether a thread had any in hand. |
 
 **Rejected, all on paper.**
@@ -23,7 +24,7 @@ Scripts of twelve more fixed bugs failed when 0.5 started their programs.
 - Refusing all such programs, as those of 0.4 are, would block every drain of the upgrade.
 
 **Tests.** `daemon-of-0-5-loses-synced-writes-after-the-finish`, `sqlite-of-0-5-never-moves-live`, `holds-programs-of-0-5-lose-nothing`, `holds-busy-sqlite-of-0-5`,
-`holds-real-programs-through-an-upgrade` and `TestATargetRecoversOneRecordOfAFileButNotTwo`.
+`worker-of-0-5-loses-its-lock-after-the-finish`, `holds-late-lock-of-0-5-is-kept`, `holds-real-programs-through-an-upgrade` and `TestATargetRecoversOneRecordOfAFileButNotTwo`.
 
 **Cost.** Such a move lists the files twice more, outside the freeze. A daemon's cold stop hashes all that it has ever changed. The search for SQLite's records is in the freeze, and a busy program may need several tries.
 None of that was timed. The audit cannot know that a target shares a local disk, so it refuses between two hosts of one machine too. No format changes.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 
@@ -21,6 +23,41 @@ func Below(supervisor int) (all []int, detached bool, err error) {
 		all, err = append(all, below...), cmp.Or(err, unlisted)
 	}
 	return all, len(children) > 1, err
+}
+
+// CheckInheritedLocks fails if a process under a supervisor has an fcntl lock that CRIU would not read, since it may meet
+// the open file in another process first. It is exact for a program that is stopped.
+func CheckInheritedLocks(supervisor int) error {
+	all := Tree{Root: supervisor}
+	return eachDescriptor(all, func(d descriptor) error {
+		locks, err := readLocks(subject{descriptor: d})
+		if !slices.ContainsFunc(locks, func(l lock) bool { return l.Kind == "POSIX" }) {
+			return err
+		}
+		later, err := tree(d.pid)
+		inherited := false
+		err = cmp.Or(err, eachDescriptor(all, func(other descriptor) error {
+			inherited = inherited || !slices.Contains(later, other.pid) && d.isTwin(other)
+			return nil
+		}))
+		if inherited {
+			return mover.Obstacle{Reason: "a worker would lose the lock on " + d.name + " that it took through an inherited descriptor", Remedy: "give up the lock, or move it cold"}
+		}
+		return err
+	})
+}
+
+// ForeseeLocks is that for a running program. It passes over locks that are held only briefly.
+func ForeseeLocks(supervisor int) (all []mover.Obstacle) {
+	for range 5 {
+		o, is := errors.AsType[mover.Obstacle](CheckInheritedLocks(supervisor))
+		if !is { // the freeze meets any other failure
+			return nil
+		}
+		all = []mover.Obstacle{o}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return all
 }
 
 // ForeseeDatabases returns those of running processes for which a target would refuse them.

@@ -209,7 +209,10 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return supervisorOf(t).Checkpoint(m.warning(ctx, t), t, state)
+	if err := supervisorOf(t).Checkpoint(m.warning(ctx, t), t, state); err != nil {
+		return err
+	}
+	return auditDump(t)
 }
 
 // warning returns the context of a step whose warnings are logged.

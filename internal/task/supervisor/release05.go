@@ -32,6 +32,8 @@ const enterStage, auditStage = "enter", "audit"
 // findingsFD is where it answers, since it has the supervisor's standard files.
 const findingsFD = 3
 
+const startedBy05 = "release 0.5 started the task, and "
+
 type audit struct {
 	Task       mover.Task
 	Supervisor int
@@ -90,6 +92,20 @@ func audited(ctx context.Context, t mover.Task, prepare func() error) error {
 	return a.refusal(ctx)
 }
 
+// auditDump follows a Checkpoint, which leaves the program stopped.
+func auditDump(t mover.Task) error {
+	if t.Cold {
+		return nil
+	}
+	a, err := auditOf(t)
+	if a == nil {
+		return err
+	} else if err := criu.CheckInheritedLocks(a.Supervisor); err != nil {
+		return fmt.Errorf("%s%w", startedBy05, err)
+	}
+	return nil
+}
+
 // auditObstacles returns those that a task's supervisor is too old to report.
 func auditObstacles(ctx context.Context, t mover.Task) ([]mover.Obstacle, error) {
 	a, err := auditOf(t)
@@ -118,7 +134,7 @@ func (a *audit) obstacles(ctx context.Context) ([]mover.Obstacle, error) {
 		return nil, errors.New("check a program that release 0.5 started: " + found.Failure)
 	}
 	for i, o := range found.Obstacles {
-		found.Obstacles[i].Reason = "release 0.5 started the task, and " + o.Reason
+		found.Obstacles[i].Reason = startedBy05 + o.Reason
 	}
 	return found.Obstacles, nil
 }
@@ -196,7 +212,7 @@ func (a *audit) run() (all []mover.Obstacle, _ error) {
 		return nil, err
 	}
 	if !a.Copied && !a.Task.Cold {
-		all = criu.ForeseeDatabases(pids)
+		all = append(criu.ForeseeDatabases(pids), criu.ForeseeLocks(a.Supervisor)...)
 	}
 	found, err := files.Audit{
 		Machine: a.Task.Dir, Name: a.Task.ID.String(), Processes: pids, Copied: a.Copied, Strays: detached && a.Task.Cold,
