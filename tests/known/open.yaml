@@ -33,7 +33,7 @@ bugs:
   - name: move-misses-a-late-writer
     kind: lost data
     text: >-
-      A move is not refused for a process of the host that opens a task's file in the last seconds before the commit. On the source, its later writes reach only the stale copy. Stop such jobs first.
+      A move is not refused for a process of the host that opens a task's file during the freeze or, if the task has it open for writing too, in the seconds before. On the source, its later writes reach only the stale copy. Stop such jobs first.
     tests:
       - {package: internal/task/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
   - name: stopped-agent-and-services-fail-a-liveness-probe
@@ -41,15 +41,21 @@ bugs:
     text: >-
       If a node's agent and its `perch-services` are both down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. With a `failureThreshold` of 1, the agent's stop alone can do so, as can a freeze without `perch-services`. Drain the node first.
     scripts: [stopped-agent-and-services-fail-a-liveness-probe]
+  - name: first-move-from-0-5-has-some-of-its-losses
+    kind: lost data
+    text: >-
+      The first move of a program that 0.5 started keeps a few of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
+      Any can take another's file whose name the program once used, and drops `__pycache__` and some reserved room. A move back can overwrite a host's file that it only read. Start such a program again with 0.6.
+    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
       A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
-  - name: move-changes-the-start-time-of-a-process
+  - name: move-changes-the-start-time-of-a-process # new text
     kind: wrong answer
     text: >-
-      After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock that names its holder by id and start time looks stale. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
+      After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock or a handle that names a process by id and start time looks stale. A JVM with a child is therefore refused. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
     scripts: [move-changes-the-start-time-of-a-process, move-still-disturbs-a-program]
   - name: cut-off-router-names-a-deleted-task
     kind: wrong answer
@@ -83,22 +89,10 @@ bugs:
     text: >-
       A moved file has a new time of birth, which a running program may take for another file. A JVM with an open Lucene index is therefore refused a live move. Move such tasks cold.
     scripts: [move-closes-a-lucene-index]
-  - name: unusual-tmpfs-loses-a-pipes-link-and-a-socket
+  - name: unix-connection-loses-its-listeners-name # narrower; its script now holds
     kind: wrong answer
     text: >-
-      In a container's tmpfs that is mounted twice or has an unusual option, a live move makes a named pipe's two hard links two pipes, and drops a closed socket's file.
-    scripts: [unusual-tmpfs-loses-a-pipes-link-and-a-socket]
-  - name: thread-cannot-link-an-unnamed-file-by-its-descriptor
-    kind: wrong answer
-    text: >-
-      A file from `O_TMPFILE` is open during a live move. Without `CAP_DAC_READ_SEARCH`, `linkat` with `AT_EMPTY_PATH` then fails, but for one process's first thread. Link it through `/proc/self/fd`.
-    tests:
-      - {package: tests/memory, name: TestAnyThreadCanStillLinkAnUnnamedFileByItsDescriptor}
-  - name: unix-connection-loses-its-listeners-name
-    kind: wrong answer
-    text: >-
-      After a live move, `getsockname` and `getpeername` give an empty or abstract name, and not the listener's, for a Unix connection that was accepted before it. Its data flows as before.
-    scripts: [move-renames-a-unix-connection]
+      After a live move, an accepted Unix connection has an empty or abstract name if its client or listener has closed, or the listener has `O_ASYNC`, a waiting client, or a file that the client cannot reach. Its data flows as before.
     tests:
       - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
   - name: move-to-a-host-of-0-5-drops-small-state
@@ -111,11 +105,11 @@ bugs:
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
-  - name: exec-under-a-hidden-root-has-another-clock
+  - name: move-from-0-5-drops-a-workers-lock
     kind: wrong answer
     text: >-
-      Where `runc` is a script that adds `--root` to runc 1.1, an exec in a moved container has the machine's monotonic clocks. Have the runtime pass `--root`, or use runc 1.4.
-    scripts: [exec-under-a-hidden-root-has-another-clock]
+      A live move from a host that still runs 0.5 drops an fcntl lock that a forked process took through an inherited descriptor, so another can take it. Move such a task cold.
+    scripts: [move-from-0-5-drops-a-workers-lock]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -156,6 +150,11 @@ bugs:
       If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
+  - name: old-admin-certificate-gets-the-new-keys
+    kind: hole
+    text: >-
+      Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
+    scripts: [old-admin-certificate-gets-the-new-keys]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -217,13 +216,8 @@ bugs:
   - name: hot-task-storm-outlasts-its-moves
     kind: other promise
     text: >-
-      A hot task's retransmissions outlast its moves by 8 to 16 s, with a third of the CPU to spare. It holds with more.
+      A task that needs most of a core, on a machine that it shares with its senders' hosts, loses that core to their retries after a move. Its streams then stall for 8 to 16 s. Give its host cores of its own.
     scripts: [hot-task-storm-outlasts-its-moves]
-  - name: tcp-sleeps-after-a-long-freeze
-    kind: other promise
-    text: >-
-      On a busy machine and a lossy path, a TCP upload that uses BBR can crawl for up to 5 s after its server's move. No byte is lost.
-    scripts: [tcp-sleeps-after-a-long-freeze]
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
@@ -280,11 +274,6 @@ bugs:
     text: >-
       A Podman container with a network of its own is started with `--requires` on one that is moving. The source then keeps its copy of the moved one. Remove the dependant.
     scripts: [podman-late-dependant-keeps-the-sources-copy]
-  - name: current-node-never-moves-live
-    kind: other promise
-    text: >-
-      A current Node (22.22 and later) always keeps an io_uring, and so is refused a live move. Use Node 20, or a seccomp profile that forbids `io_uring_setup`.
-    scripts: [current-node-never-moves-live]
   - name: computing-program-with-static-sqlite-never-moves
     kind: other promise
     text: >-
@@ -301,36 +290,37 @@ bugs:
       - cold-move-to-0-5-drops-what-the-stop-saves
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit
-    kind: other promise
-    text: >-
-      A live move can abort if a container near its memory limit empties one tmpfs file and fills another meanwhile. Try again, or raise the limit.
-    scripts: [tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit]
   - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
     kind: other promise
     text: >-
       A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
     scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
-  - name: agent-killed-in-a-cold-moves-stop-ends-the-container
-    kind: other promise
-    text: >-
-      The source's agent is killed and restarted while a container is stopping for a cold move. The move aborts, and nothing starts the container again. Under containerd its task is still listed as running; under Podman the task is deleted.
-    scripts: [agent-killed-in-a-cold-moves-stop-ends-the-container]
-  - name: killed-shim-loses-a-task-whose-cold-move-aborts
-    kind: other promise
-    text: >-
-      A containerd container's shim dies during a cold move, which then aborts. The container cannot start again, and its task is lost. Its files are kept.
-    scripts: [killed-shim-loses-a-task-whose-cold-move-aborts]
-  - name: containerd-cannot-restart-in-a-cold-move
-    kind: other promise
-    text: >-
-      A containerd that is restarted on the source of a cold move answers nobody for 10 s, and the move often aborts. Let cold moves end before restarting it.
-    scripts: [containerd-cannot-restart-in-a-cold-move]
   - name: pod-that-fails-in-its-copy-and-recovers-stays-unready
     kind: other promise
     text: >-
       A pod that becomes unready while it is copied, and recovers just as it arrives, stays out of its Services for as long as its readiness probe can take to fail, which is 41 s by default.
     scripts: [pod-that-fails-in-its-copy-and-recovers-stays-unready]
+  - name: late-collector-orphans-a-moved-pods-secret
+    kind: other promise
+    text: >-
+      If Kubernetes' garbage collector or Perch's controller is away for two minutes from a move's end, or until the pod is deleted, what the pod owns outlasts it, unless that is a pod, Job, ConfigMap, Service or claim.
+    scripts: [late-collector-orphans-a-moved-pods-secret]
+  - name: unready-host-at-rest-raises-an-alert
+    kind: other promise
+    text: >-
+      A drained host whose agent is scraped but not ready, as after a reboot while it is cut off, raises `PerchHostsDown`. Stop its agent for the maintenance.
+    scripts: [unready-host-at-rest-raises-an-alert]
+  - name: tcp-sleeps-after-a-long-freeze
+    kind: other promise
+    text: >-
+      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
+    scripts: [tcp-sleeps-after-a-long-freeze]
+  - name: node-that-has-served-millions-never-moves-live # replaces current-node-never-moves-live
+    kind: other promise
+    text: >-
+      A current Node is refused a live move once its io_uring has made over 4,194,304 changes to its epoll set, or has a worker thread in the kernel. Restart it, or forbid `io_uring_setup` with seccomp.
+    tests:
+      - {package: tests/memory, name: TestARingMovesHoweverManyRequestsItHasServed}
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
