@@ -19,4 +19,12 @@ The machine was too busy for the drains' times in those runs to mean anything: 0
 
 **Test.** `TestNoTaskCostsASubscribedNetlinkSocket`.
 
-**Cost.** The agent needs `CAP_NET_BROADCAST`, which root has.
+**Cost.** The agent needs `CAP_NET_BROADCAST`, which root has. And 180 agents on one machine still have 180 sockets, where a real host has one.
+These are `real-rack`'s drains on idle machines of 32 cores, in turn with 0.5. Every promise held in each.
+
+| Code | Seed | Drain, s | 0.5's, s |
+|---|---|---|---|
+| With the fix | 7302 | 32.4, 30.6, 33.1 | 23.3, 24.6, 22.6 |
+| With no listening at all | 7303 | 18.1, 19.2, 22.3 | 16.3, 21.6, 20.0 |
+
+So listening is all that the fixes cost this scenario, and it leaves little room before the scenario ends.

@@ -18,18 +18,26 @@ func (a Attachment) KeepRoutes(namespace *os.File, index int, failed func(error)
 	if err != nil {
 		return nil, err
 	}
+	var stopped atomic.Bool
 	go func() {
 		for range k.due {
 			mend := a.routeIPv4IfBare
 			if k.bounced.Swap(false) {
 				mend = a.routeIfBare
 			}
-			if err := a.withLink(mend); err != nil && !errors.Is(err, ErrNotAttached) {
+			err := Inside(namespace, func() error { // a move's path to it does not last
+				link, err := a.link()
+				if err != nil {
+					return err
+				}
+				return mend(link)
+			})
+			if err != nil && !errors.Is(err, ErrNotAttached) && !stopped.Load() {
 				failed(err)
 			}
 		}
 	}()
-	return func() { unsubscribe(); close(k.due) }, nil
+	return func() { stopped.Store(true); unsubscribe(); close(k.due) }, nil
 }
 
 // A routeKeeper picks out the notices after which a device may lack its routes.
@@ -64,7 +72,7 @@ func (a Attachment) routeIPv4IfBare(link netlink.Link) error {
 	return a.ifBare(link, a.routeIPv4)
 }
 
-func (a Attachment) ifBare(link netlink.Link, route func(netlink.Link) error) error {
+func (a Attachment) ifBare(link netlink.Link, route func(netlink.Link) (added bool, err error)) error {
 	if a.Machine {
 		return nil
 	}
@@ -75,9 +83,22 @@ func (a Attachment) ifBare(link netlink.Link, route func(netlink.Link) error) er
 	} else if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
 	}
-	return route(link)
+	// A bounce in mid-pass leaves only the later routes, and so a device that is not bare. A pass that adds none rules that out.
+	for {
+		if added, err := route(link); !added {
+			return err
+		}
+	}
 }
 
-func (a Attachment) route(link netlink.Link) error {
-	return cmp.Or(a.routeOutside(link), a.routeIPv4(link))
+func (a Attachment) route(link netlink.Link) (added bool, err error) {
+	six, err6 := a.routeOutside(link)
+	four, err4 := a.routeIPv4(link)
+	return six || four, cmp.Or(err6, err4)
+}
+
+// routeNew routes a device that nothing can have bounced.
+func (a Attachment) routeNew(link netlink.Link) error {
+	_, err := a.route(link)
+	return err
 }

@@ -133,7 +133,7 @@ func (a *Attachment) configure() error {
 		setAttributes(link, a.Token, MTU, MaxSegments),
 		netlink.LinkSetUp(link),
 		addLocalAddress(link, netip.PrefixFrom(a.ID.Addr(), addr.Prefix().Bits())),
-		a.route(link),
+		a.routeNew(link),
 		a.identify(link),
 		a.fitContainer(link),
 	)

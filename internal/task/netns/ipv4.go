@@ -14,9 +14,9 @@ import (
 
 // routeIPv4 makes the task's alias local, and sends the agent what it can translate. The alias is no address of the
 // device, so a program that looks for one to advertise still finds only the task's own.
-func (a Attachment) routeIPv4(link netlink.Link) error {
+func (a Attachment) routeIPv4(link netlink.Link) (addedAny bool, err error) {
 	if a.Machine {
-		return nil
+		return false, nil
 	}
 	own := ipv4.Own(a.ID)
 	for _, r := range []netlink.Route{
@@ -28,11 +28,13 @@ func (a Attachment) routeIPv4(link netlink.Link) error {
 		{Dst: ipNet(netip.PrefixFrom(ipv4.Range.Addr(), own.BitLen())), Table: unix.RT_TABLE_LOCAL},
 	} {
 		r.LinkIndex, r.Src, r.Protocol = link.Attrs().Index, own.AsSlice(), unix.RTPROT_KERNEL // so no move takes it for the task's
-		if err := netlink.RouteAppend(&r); err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENETDOWN) {
-			return fmt.Errorf("add the route to %v: %w", r.Dst, err)
+		added, err := wasAdded(netlink.RouteAppend(&r))
+		if err != nil {
+			return addedAny, fmt.Errorf("add the route to %v: %w", r.Dst, err)
 		}
+		addedAny = addedAny || added
 	}
-	return showIPv4()
+	return addedAny, showIPv4()
 }
 
 // showIPv4 makes glibc's AI_ADDRCONFIG see that the task has IPv4. It counts any address but 127.0.0.1, and looks at the peer's if

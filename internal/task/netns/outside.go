@@ -37,19 +37,26 @@ func ipNet(p netip.Prefix) *net.IPNet {
 }
 
 // routeOutside sends the agent what has no other way. It runs in the namespace, and leaves the machine's own alone.
-func (a Attachment) routeOutside(link netlink.Link) error {
+func (a Attachment) routeOutside(link netlink.Link) (added bool, err error) {
 	if a.Machine {
-		return nil
+		return false, nil
 	}
-	err := addDefaultRoute(link, netip.Addr{})
-	if err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENETDOWN) {
-		return fmt.Errorf("add the route to outside: %w", err)
+	if added, err = wasAdded(addDefaultRoute(link, netip.Addr{})); err != nil {
+		return false, fmt.Errorf("add the route to outside: %w", err)
 	}
 	// Answers to outside clients must come this way, whatever other default there is. Some kernels cannot route by source.
-	if err == nil {
+	if added {
 		_ = addDefaultRoute(link, a.ID.Addr())
 	}
-	return nil
+	return added, nil
+}
+
+// wasAdded reads the result of adding a route, which may be there already, or have to wait for its link.
+func wasAdded(err error) (bool, error) {
+	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.ENETDOWN) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // addDefaultRoute adds one for a source, or for any. The netlink library cannot name a source.
