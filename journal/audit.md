@@ -676,5 +676,5 @@ Their messages arrived 6.4 and 2.8 s after that: five times each handshake, whic
 One run on six cores, with these fixes, had two late messages. It was inconclusive and not broken only because a process had been starved meanwhile.
 
 - An outsider's new connection took 16.4 s, while the next ones between the same two took 20 to 50 ms. Its server moved 5 and 11 s after it began. It arrived as a pause of that host ended,
-  which fits a timer that had doubled to 15 s in all. Why the earlier tries failed needs a capture.
+  which fits a timer that had doubled to 15 s in all. Why the earlier tries failed needs a capture. It may have been [a handshake beyond a gateway](bugs/outsider-measures-an-outage-as-its-round-trip.md).
 - A message of 128 KiB took 11 s. It was still on its way after 3 s, when its sender was frozen for 7.9 s.

@@ -39,6 +39,7 @@ type Gateway struct {
 	aliases ipv4.Directory
 	packetPath
 	inward, outward traffic
+	handshakes      handshakes
 }
 
 type traffic struct{ packets, bytes atomic.Uint64 }

@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/segment"
 	"perch.example/perch/internal/wire"
 )
 
@@ -46,6 +47,33 @@ func TestGatewayAdmitsOnlyItsOutsiders(t *testing.T) {
 		if _, got := someGateway.admit(c.packet); got != c.want {
 			t.Errorf("%s: dropped as %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestOnlyTheAnswerToARepeatedSYNLosesItsEcho(t *testing.T) {
+	client, server := netip.AddrPortFrom(outsider, 40000), netip.AddrPortFrom(self.Addr(), 80)
+	syn := segment.Header{From: client, To: server, Flags: segment.SYN, Seq: 7}.Build().Packet
+	answer := func(flags segment.Flags, ack uint32) []byte {
+		timestamps := []byte{1, 1, 8, 10, 7: 5, 11: 9}
+		s := segment.Header{From: server, To: client, Flags: flags, Ack: ack}.Build(timestamps...)
+		s.Packet[ipHeader+12] += byte(len(timestamps)) << 2
+		return s.Seal().Packet
+	}
+	const accepts = segment.SYN | segment.ACK
+	h := new(handshakes)
+	if h.note(syn); h.withoutEcho(answer(accepts, 8)) != nil {
+		t.Error("a prompt answer was changed")
+	}
+	if h.note(syn); h.withoutEcho(answer(accepts, 9)) != nil || h.withoutEcho(answer(segment.ACK, 8)) != nil {
+		t.Error("another segment was changed")
+	}
+	s, ok := segment.Parse(h.withoutEcho(answer(accepts, 8)))
+	if !ok {
+		t.Fatal("a late answer was left alone")
+	}
+	clock, _ := s.Timestamp()
+	if echo, _ := s.Echo(); clock != 5 || echo != 0 {
+		t.Errorf("its clock is %d and its echo %d", clock, echo)
 	}
 }
 

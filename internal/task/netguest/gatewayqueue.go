@@ -78,6 +78,7 @@ func (q *queue) turn(now time.Time) (bytes int, more bool) {
 func (q *queue) forward(now time.Time, packet []byte) (sent int) {
 	g := q.gateway
 	to, why := g.admit(packet)
+	g.handshakes.note(packet)
 	if why == dropNone && !g.cfg.Placed(to) && !q.mayMiss(now, packet[atSource:atDestination]) {
 		why = DropMissLimit
 	}
@@ -137,6 +138,9 @@ func (q *queue) Refused(now time.Time, peer addr.ID, payload []byte) {
 func (q *queue) writeOut() {
 	if q.writing {
 		_, packet := q.out.finish()
+		if changed := q.gateway.handshakes.withoutEcho(packet); changed != nil {
+			q.out.load(changed)
+		}
 		q.writing = false
 		q.gateway.outward.add(q.out.count, len(packet))
 		q.give(len(packet))
