@@ -211,15 +211,7 @@ func (s service) admittedInLostHistory(ctx context.Context, receipt []byte) bool
 	var seen []state.Revocation
 	_, note, ok := issuer.Open(receipt)
 	same := func(a, b state.Revocation) bool { return a.Name == b.Name && a.Stamp == b.Stamp } // all that an earlier edition recalls
-	if !ok || json.Unmarshal(note, &seen) != nil {
-		return false
-	}
-	// The restored store may have added sharers, which push the oldest out.
-	recent := slices.DeleteFunc(slices.Clone(m.Keys().Recent), state.Revocation.OfSharer)
-	if seen = slices.DeleteFunc(seen, state.Revocation.OfSharer); len(recent) > 0 {
-		seen = seen[max(len(seen)-len(recent), 0):]
-	}
-	return slices.EqualFunc(seen, recent, same)
+	return ok && json.Unmarshal(note, &seen) == nil && slices.EqualFunc(seen, m.Keys().Recent, same)
 }
 
 // admitted fails for a caller in the role of a host whose certificate no longer counts.

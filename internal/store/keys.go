@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -36,14 +35,6 @@ type keyView struct {
 	state.KeyState
 	// restored says that the store has lost history, so that nodes may be ahead of it.
 	restored bool
-	// ended is the state's SharedEndedAt, from cluster version 0.6 on.
-	ended map[string][]netip.Addr
-}
-
-// A receiptEntry is one revocation in a receipt. An older backup may know its machine only by its addresses.
-type receiptEntry struct {
-	state.Revocation
-	SharedEndedAt []netip.Addr `json:"at,omitempty"`
 }
 
 func (s *Store) watchKeys() {
@@ -75,11 +66,7 @@ func (s *Store) runKeys() (stop func()) {
 // publishKeys runs on the log's thread.
 func (s *Store) publishKeys() {
 	m, last := s.core.Machine, s.keys.Load()
-	if now := (keyView{KeyState: m.Keys(), restored: m.Closed()}); now.Step != last.Step || now.Wanted != last.Wanted || now.restored != last.restored ||
-		!slices.Equal(now.Recent[max(len(now.Recent)-1, 0):], last.Recent[max(len(last.Recent)-1, 0):]) {
-		if m.Version() >= version.V6 {
-			now.ended = m.SharedEndedAt()
-		}
+	if now := (keyView{m.Keys(), m.Closed()}); now.Step != last.Step || now.Wanted != last.Wanted || now.restored != last.restored {
 		s.keys.Store(new(now))
 		s.wakeKeys()
 	}
@@ -102,15 +89,7 @@ func (s *Store) grantFor(keys state.KeyState) (cluster.Grant, error) {
 	} else if issuer.Sum() != keys.Seed {
 		return cluster.Grant{}, errors.New("this replica's replica.pem has another seed than the cluster's")
 	}
-	_, earlier := service{s}.openReceipt(s.cfg.Cluster.Grant().Receipt) // the state forgets a host that is retired or replaced
-	entries := make([]receiptEntry, len(keys.Recent))
-	for i, r := range keys.Recent {
-		entries[i] = receiptEntry{r, s.keys.Load().ended[r.Name]}
-		if j := slices.IndexFunc(earlier, func(e receiptEntry) bool { return e.Revocation == r && e.SharedEndedAt != nil }); j >= 0 {
-			entries[i] = earlier[j]
-		}
-	}
-	note, err := json.Marshal(entries)
+	note, err := json.Marshal(keys.Recent)
 	return issuer.Grant(keys.Step, note), err
 }
 
@@ -155,8 +134,8 @@ func (s service) tendKeys(ctx context.Context) {
 		switch own := s.cfg.Cluster.Grant(); {
 		case !v.Leading || own.Step < keys.Step:
 		case own.Step > keys.Step:
-			if op, entries := s.openReceipt(own.Receipt); op != nil {
-				_, _ = s.recall(ctx, op, entries) // it is refused until the store has greeted the fleet
+			if op := s.openReceipt(own.Receipt); op != nil {
+				_, _ = s.submitOnce(ctx, 0, op, nil) // it is refused until the store has greeted the fleet
 			}
 		case s.askKeys(ctx, keyLead{v.Term, keys.Step}, &led) == nil:
 			if wait.For(ctx, keyRound) && s.rollout.Over(time.Now()) && !keys.Settled() {
@@ -183,40 +162,23 @@ func (s service) followKeys(keys state.KeyState) {
 }
 
 // openReceipt returns the operation that gives the log what a receipt knows, or nil if that is not the cluster's.
-func (s service) openReceipt(receipt []byte) (op *state.RecallKeys, entries []receiptEntry) {
+func (s service) openReceipt(receipt []byte) *state.RecallKeys {
 	issuer, err := s.cfg.Cluster.Issuer()
 	if err != nil {
-		return nil, nil
+		return nil
 	}
 	step, note, ok := issuer.Open(receipt)
-	if !ok || json.Unmarshal(note, &entries) != nil {
-		return nil, nil
-	}
-	op = &state.RecallKeys{Step: step, Seed: issuer.Sum()}
-	for _, e := range entries {
-		op.Recent = append(op.Recent, e.Revocation)
-	}
-	return op, entries
-}
-
-// recall logs an opened receipt, with the hosts that the state has at its revoked machines' addresses.
-func (s service) recall(ctx context.Context, op *state.RecallKeys, entries []receiptEntry) (state.Outcome, error) {
-	err := s.inspect(ctx, func(time.Time) error {
-		for _, e := range entries {
-			op.Recent = append(s.core.Machine.SharersOf(e.Revocation, e.SharedEndedAt), op.Recent...)
-		}
+	op := &state.RecallKeys{Step: step, Seed: issuer.Sum()}
+	if !ok || json.Unmarshal(note, &op.Recent) != nil {
 		return nil
-	})
-	if err != nil {
-		return state.Outcome{}, err
 	}
-	return s.submitOnce(ctx, 0, op, nil)
+	return op
 }
 
 // heedOvertaken logs the revocations in a receipt that is about to be replaced, if a restore has lost them. That fails
 // on a follower, so the node goes on to the leader.
 func (s service) heedOvertaken(ctx context.Context, receipt []byte) error {
-	op, entries := s.openReceipt(receipt)
+	op := s.openReceipt(receipt)
 	if op == nil {
 		return nil
 	}
@@ -233,7 +195,7 @@ func (s service) heedOvertaken(ctx context.Context, receipt []byte) error {
 	own, cancel := context.WithCancel(context.Background()) // the write is the store's, and not the caller's
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	o, err := s.recall(own, op, entries)
+	o, err := s.submitOnce(own, 0, op, nil)
 	if err == nil && o.Status != state.Committed {
 		err = connect.NewError(connect.CodeUnavailable, errors.New(o.Detail))
 	}

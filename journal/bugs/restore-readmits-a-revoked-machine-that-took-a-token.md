@@ -1,4 +1,4 @@
-# A restore readmitted a revoked machine that had taken a token
+# A restore readmitted a revoked machine that had taken a token (open once it has registered again)
 
 **Found by** an independent test of [the fix that caused it](revocation-misses-a-certificate-from-before-the-finish.md).
 
@@ -12,8 +12,16 @@
 
 **Cost.** As in 0.5, such a host is listed with no `member`, and `host.pem` works at its address, until it registers again.
 
-**Once the host had registered again** with the token's certificate, the revocation recorded only that name, as in 0.5 (`restore-readmits-a-revoked-machine-that-rejoined`).
-From cluster version 0.6, a receipt also has the addresses at which each revocation left `host.pem` ended. A leader that recalls the revocation also revokes the hosts which its backup lists as sharing there,
-with a stamp that ends no machine's own certificate. The log is unchanged, and earlier builds pass over the field. See `TestABackupKnowsARevokedMachineByItsAddress`.
-That costs about 22 bytes for each revocation. After such a restore, those hosts' names are only for machines that join under them.
-Always recording the host's name was dropped on paper, since it would have that cost with no restore.
+**What is left.** Once the host has registered again with the token's certificate, the revocation records only that name. 0.5 fails the same way. `restore-readmits-a-revoked-machine-that-rejoined` is expected to fail.
+Always recording the host's name was dropped on paper: it would deny that name to a successor whose token has another.
+
+**An attempt that was undone.** From cluster version 0.6, receipts also had the addresses at which each revocation ended `host.pem`. A restored leader then revoked the hosts that its backup listed as sharing there.
+The script held. An independent test of that change then found three faults, of which the first two were new and take only one restore:
+
+| Script | Fault |
+|---|---|
+| [`restore-revokes-the-earlier-holder-of-an-address`](restore-revokes-the-earlier-holder-of-an-address.md) | A machine that nobody had revoked was shut out. |
+| [`restore-shuts-out-a-rebuilt-machines-gateway`](restore-shuts-out-a-rebuilt-machines-gateway.md) | A gateway could no longer register under its name. |
+| `restore-in-mid-upgrade-readmits-a-revoked-machine` | The hole stayed open at cluster version 0.5. This script is expected to fail too. |
+
+An address does not identify a machine across the lost history. A fix needs the revocation to record which of the backup's hosts the machine ran.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -91,34 +90,3 @@ func (m *Machine) withFellowsOf(hosts []*Host) []*Host {
 		return !slices.ContainsFunc(hosts, func(h *Host) bool { return h == other || !other.Off && h.Member != "" && h.Member == other.Member })
 	})
 }
-
-// SharedEndedAt returns, for each recent revocation, the addresses of its hosts at which the shared certificate no longer works.
-func (m *Machine) SharedEndedAt() map[string][]netip.Addr {
-	ended := make(map[string][]netip.Addr)
-	for _, r := range m.Keys().Recent {
-		ended[r.Name] = nil
-	}
-	for _, h := range m.hosts {
-		if _, recent := ended[h.Member]; recent && h.Off && !m.membership.shared[ipOf(h.Locator)] {
-			ended[h.Member] = append(ended[h.Member], h.Locator.AddrPort().Addr())
-		}
-	}
-	return ended
-}
-
-// SharersOf returns what else a restored store must revoke with a revocation that it has forgotten: the hosts that it still
-// lists as sharing at that machine's addresses. Their stamp ends no machine's own certificate.
-func (m *Machine) SharersOf(r Revocation, ended []netip.Addr) (more []Revocation) {
-	if len(ended) == 0 || len(m.Forgotten([]Revocation{r})) == 0 {
-		return nil
-	}
-	for _, h := range m.hosts {
-		if slices.Contains(ended, h.Locator.AddrPort().Addr()) && m.needsShared(h) {
-			more = append(more, Revocation{Name: h.Name, Stamp: changeOverStamp})
-		}
-	}
-	return more
-}
-
-// OfSharer reports whether SharersOf made it.
-func (r Revocation) OfSharer() bool { return r.Stamp == changeOverStamp }

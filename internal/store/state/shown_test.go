@@ -53,22 +53,3 @@ func TestABackupFromBeforeATokenLearnsOfThatMachinesRevocation(t *testing.T) {
 		}
 	}
 }
-
-func TestABackupKnowsARevokedMachineByItsAddress(t *testing.T) {
-	lost := newFleet(t)
-	for i := range 2 {
-		lost.enrol(name(i), machineAt(addr.Locator(i+1), 1), Credential{})
-	}
-	w := lost.branch(0)
-	w.amending = true
-	lost.must(&RegisterHost{Name: name(0), Locator: machineAt(1, 1), Previous: lost.host(0).Incarnation, Credential: lost.join("other", 0)}, Committed)
-	successor := lost.join(name(0), 0)
-	lost.must(&Revoke{Name: "other", Seed: 1}, Committed)
-	r := lost.Keys().Recent[0]
-	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: append([]Revocation{r}, w.SharersOf(r, lost.SharedEndedAt()[r.Name])...)}, Committed)
-	w.expectAdmitted(false, Credential{})
-	w.expectAdmitted(true, successor)
-	if err := w.Admits(Credential{}, machineAt(2, 1).AddrPort().Addr()); err != nil {
-		t.Error(err)
-	}
-}
