@@ -7,7 +7,7 @@
 **Cause.** Only the supervisor's memory knew what it had put in a volume.
 
 **Fix.** A volume's files are journalled, hidden and sealed as a bind mount's are, and one undo serves both. They stay if all had come and the outcome is unknown.
-They are not checked for changes between rounds, since a runtime may label them or give them to the container's user.
+At first they were not checked for changes between rounds, which [lost data](move-commits-a-volume-that-the-target-changed.md).
 
 **Cost.** A volume's first round now costs [what a bind mount's does](recovery-deletes-what-looks-unfinished.md), and its freeze one or two syncs of the journal.
 

@@ -95,6 +95,8 @@ func (r *Receiver) clear(p *place, s spot) error {
 	if p.flags.has(flagPrivate) {
 		if s.path == p.path {
 			return errors.New("the source would replace the root of " + p.path)
+		} else if a != nil && a.made && !now.isDir() {
+			return r.unlink(a, s, now)
 		}
 		return removeAll(s)
 	}
@@ -115,6 +117,11 @@ func (r *Receiver) clear(p *place, s spot) error {
 	if !made {
 		return r.setAside(p, s, now)
 	}
+	return r.unlink(a, s, now)
+}
+
+// unlink removes a name that the arrival made.
+func (r *Receiver) unlink(a *arrived, s spot, now status) error {
 	if !now.isDir() {
 		if err := r.checkIntact(s.path, a); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -115,4 +116,24 @@ func TestASourceSparesATemporaryFileThatWasEdited(t *testing.T) {
 		m.commit(t)
 		alike(t, want, contents(t, a.dir))
 	})
+}
+
+func TestAChangeToAnArrivingVolumeAbortsTheMove(t *testing.T) {
+	test := func(t *testing.T, edit func(string)) {
+		watchSyncs(t)
+		a, b := pair(t, Tree{Kind: Volume})
+		fill(t, a.dir, "db", "one")
+		fill(t, b.dir)
+		m := begin(a, b)
+		must(t, m.step(false))
+		for was, _ := lstat(b.dir + "/db"); !coarseNow().After(timeOf(was.ctime)); {
+			time.Sleep(time.Millisecond)
+		}
+		edit(b.dir + "/db")
+		refused(t, m.step(true), "changed on the target")
+		m.abort(t)
+	}
+	eachQuietEdit(t, test)
+	test(t, func(path string) { must(t, os.Remove(path)) })
+	test(t, func(path string) { must(t, os.Truncate(path, 0)) })
 }

@@ -581,7 +581,7 @@ func (r *Receiver) checkIntact(path string, a *arrived) error {
 	if a.own != nil {
 		was = &a.own.loan
 	}
-	if was == nil || a.attrs.isSocket() || a.place.volume { // which its runtime may label, or give to the container's user
+	if was == nil || a.attrs.isSocket() {
 		return nil
 	}
 	now, err := lstat(path)
