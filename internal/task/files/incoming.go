@@ -140,7 +140,7 @@ func (r *Receiver) take(s spot, has status, replaced bool) error {
 	if err := r.journal.add(message{op: opSame, path: s.path}); err != nil { // so that two tasks that arrive at once do not both take it
 		return err
 	}
-	if others, err := r.task.Ledger.arriving(); err != nil || others[s.path] {
+	if path, err := r.task.Ledger.arriving(map[string]bool{s.path: true}); err != nil || path != "" {
 		return cmp.Or(err, inTheWay(s.path))
 	}
 	return nil
@@ -305,7 +305,10 @@ func (r *Receiver) closeFile(m message) (err error) {
 	}
 	written := in.file
 	in.file = nil
-	return r.unsynced.take(in.place.disk, written)
+	if err := r.unsynced.take(in.place.disk, written); err != nil {
+		return err
+	}
+	return r.limitSeals(in.place)
 }
 
 // checkUndisturbed fails if another has written to a file while it was arriving.

@@ -1,8 +1,10 @@
 package files
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -115,25 +117,42 @@ func (l Ledger) Recover(abandoned bool) error {
 	})
 }
 
-// arriving returns the paths that other tasks' arrivals have made, and may yet remove.
-func (l Ledger) arriving() (map[string]bool, error) {
+// arriving returns one of some paths that another task's arrival has made, and may yet remove, or else "".
+func (l Ledger) arriving(paths map[string]bool) (string, error) {
+	if len(paths) == 0 {
+		return "", nil
+	}
 	others, err := ledgersIn(l.dir(), journalSuffix)
-	paths := map[string]bool{}
 	for _, other := range others {
 		if other == l {
 			continue
 		}
-		f, unopened := os.Open(string(other) + journalSuffix)
-		if unopened != nil { // it has just ended
+		f, err := os.Open(string(other) + journalSuffix)
+		if absent(err) { // it has just ended
 			continue
+		} else if err != nil {
+			return "", err
 		}
-		steps, unread := readAll(f)
-		for _, m := range steps {
-			paths[m.path] = paths[m.path] || m.op != opWindow
+		path, err := firstStepAt(f, paths)
+		if err := errors.Join(err, f.Close()); err != nil || path != "" {
+			return path, err
 		}
-		err = errors.Join(err, unread, f.Close())
 	}
-	return paths, err
+	return "", err
+}
+
+// firstStepAt allocates nothing for a step, since a freeze may wait for it to read a million.
+func firstStepAt(journal io.Reader, paths map[string]bool) (string, error) {
+	for in := newDecoder(bufio.NewReaderSize(journal, streamBuffer)); ; {
+		if err := in.nextBody(); errors.Is(err, errCutShort) {
+			return "", nil
+		} else if err != nil {
+			return "", err
+		}
+		if o, path := peekMessage(in.body); o != opWindow && paths[string(path)] {
+			return string(path), nil
+		}
+	}
 }
 
 // lastMade returns the last step about each file that an arrival has made and not removed. One with no inode was being made.

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/headroom"
@@ -57,7 +56,8 @@ type Receiver struct {
 
 	unsynced  *syncer
 	windowEnd time.Time
-	adopted   bool // a directory in this round
+	sealRoom  uint64 // that seals take outside their inodes
+	adopted   bool   // a directory in this round
 
 	// These are emptied by each round.
 	unchecked map[string]*arrived // directories that may hold more than was sent
@@ -488,13 +488,7 @@ func (r *Receiver) endRound(final bool) error {
 			return err
 		}
 	}
-	var jobs errgroup.Group
-	jobs.Go(r.journal.sync)
-	jobs.Go(r.unsynced.sync)
-	if err := jobs.Wait(); err != nil {
-		return err
-	}
-	return cmp.Or(r.unsealAll(), unclaim(&r.room))
+	return cmp.Or(r.syncAndUnseal(), unclaim(&r.room))
 }
 
 func (r *Receiver) finishDirs() error {
@@ -554,16 +548,18 @@ func (r *Receiver) handOver() error {
 // checkArrived fails if a file that the machine had is no longer the task's equal, or may go away. In the last round, so
 // it does if another has changed one that the arrival made.
 func (r *Receiver) checkArrived() error {
-	arriving := sync.OnceValues(r.task.Ledger.arriving)
-	var writable []string
+	borrowed := map[string]bool{}
 	for path, a := range r.arrived {
 		if a.borrowed != nil && !a.attrs.isDir() && !a.attrs.isSocket() {
-			if others, err := arriving(); err != nil {
-				return err
-			} else if others[path] {
-				return beingBrought(remedyRetry, path)
-			}
-		} else if a.own == nil || !r.final {
+			borrowed[path] = true
+		}
+	}
+	if path, err := r.task.Ledger.arriving(borrowed); err != nil || path != "" {
+		return cmp.Or(err, beingBrought(remedyRetry, path))
+	}
+	var writable []string
+	for path, a := range r.arrived {
+		if !borrowed[path] && (a.own == nil || !r.final) {
 			continue
 		}
 		if err := r.checkIntact(path, a); err != nil {

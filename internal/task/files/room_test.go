@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -90,5 +91,23 @@ func TestEveryPageThatArrivesInATmpfsIsAllocatedByItsTree(t *testing.T) {
 	m.commit(t)
 	if has, _ := stat(b.dir + "/db"); has.stored != allocated {
 		t.Errorf("the tree allocated %d bytes of %d", allocated, has.stored)
+	}
+}
+
+func TestASurveyCountsTheJournal(t *testing.T) {
+	watchSyncs(t)
+	for _, kind := range []Kind{Volume, Bind} {
+		a, b := pair(t, Tree{Kind: kind})
+		shell(t, fill(t, a.dir+strings.Repeat("/"+strings.Repeat("d", 200), 5)), "touch $(seq 200)")
+		fill(t, b.dir)
+		a.enter()
+		survey, err := Look(t.Context(), a.task, 512)
+		m := begin(a, b)
+		must(t, err, m.step(false))
+		journal, err := stat(string(b.task.Ledger) + journalSuffix)
+		if size := uint64(journal.size); err != nil || survey.Disk < size || survey.Disk > size*5/4 {
+			t.Errorf("the survey has %d bytes, and the journal %d (%v)", survey.Disk, size, err)
+		}
+		m.abort(t)
 	}
 }

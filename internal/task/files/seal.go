@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/headroom"
 )
 
 // sealName is the extended attribute in which an arrival's file has its own last step, until the journal is synced.
@@ -28,7 +31,11 @@ func (r *Receiver) seal(a *arrived, s spot) error {
 	}
 	if s.pinned(a.attrs.kind(), func(file pin, now status) error {
 		value, _ := binary.Append(nil, binary.LittleEndian, sealOf(stampOf(now), true))
-		return a.own.excuse(file, func() error { return unix.Setxattr(file.link, sealName, value, 0) })
+		err := a.own.excuse(file, func() error { return unix.Setxattr(file.link, sealName, value, 0) })
+		if after, unknown := statAt(file.dir, "", unix.AT_EMPTY_PATH); unknown == nil && after.stored > now.stored {
+			r.sealRoom += after.stored - now.stored
+		}
+		return err
 	}) != nil {
 		return r.journal.sync() // which does as well, but slowly
 	}
@@ -85,8 +92,28 @@ func (s pin) unseal() error {
 	return s.failed("unseal", unlessUnsealed(unix.Removexattr(s.link, sealName)))
 }
 
-// unsealAll must follow a sync of the journal and the files.
-func (r *Receiver) unsealAll() (err error) {
+// Nothing reserves room for seals, so they may take only one in sealShare of the bytes that are free.
+const sealShare = 16
+
+// limitSeals comes between two files.
+func (r *Receiver) limitSeals(p *place) error {
+	if r.sealRoom < minRoomClaim || p.disk == nil {
+		return nil
+	} else if free, err := headroom.Disk(p.stored()); err != nil || r.sealRoom < free/sealShare {
+		return err
+	}
+	return r.syncAndUnseal()
+}
+
+// syncAndUnseal syncs the journal and the files, which then need no seals.
+func (r *Receiver) syncAndUnseal() (err error) {
+	var jobs errgroup.Group
+	jobs.Go(r.journal.sync)
+	jobs.Go(r.unsynced.sync)
+	if err := jobs.Wait(); err != nil {
+		return err
+	}
+	r.sealRoom = 0
 	for _, a := range r.arrived {
 		if a.own != nil && a.own.sealed {
 			err = cmp.Or(err, unlessDisplaced(a.at(a.unseal)))

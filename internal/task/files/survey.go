@@ -105,9 +105,13 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	} else if ok {
 		return []claim{{r.given, top.inode, 0, *o, false}}, nil
 	}
-	size := sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { // the target may have its own
+	sent := slices.DeleteFunc(slices.Clone(names), func(n *name) bool { // the target may have its own
 		return !private && !n.mine && r.flags&(flagReadOnly|flagPartial) != 0
-	}))
+	})
+	size := sizeOf(sent)
+	if steps := journalSize(sent); steps >= minRoomClaim && (r.exclusive || !private) { // as in [place.journalled]
+		survey.Disk += steps
+	}
 	if stored := cmp.Or(r.upper, r.path); inMemory(stored) {
 		survey.Memory += size
 	} else if survey.Disk += size; size >= minRoomClaim {
@@ -142,6 +146,15 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), refusal: Obstacle{Remedy: string(outline)}, room: true})
 	}
 	return claims, err
+}
+
+// journalSize estimates what the arrival of some names takes on the ledger's file system.
+func journalSize(names []*name) (total uint64) {
+	const steps, perStep, hiddenName = 6, 40, len(hiddenPrefix) + 27
+	for _, n := range names { // a file's steps have its hidden path five times, and its own twice
+		total += uint64(steps*perStep + 5*(len(filepath.Dir(n.path))+hiddenName) + 2*len(n.path))
+	}
+	return total
 }
 
 // otherDisk returns the root of a path's mount, if that is certainly of another file system than the ledger's.

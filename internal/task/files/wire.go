@@ -168,6 +168,17 @@ func parseMessage(b []byte) (m message, err error) {
 	return m, r.Err()
 }
 
+// peekMessage parses only a message's op and its path, which is part of b. A torn one has no path.
+func peekMessage(b []byte) (op, []byte) {
+	const numbersBetween = 12
+	r := packed.NewReader(b)
+	o := op(r.UpTo(math.MaxUint8))
+	for range numbersBetween {
+		r.Uint()
+	}
+	return o, r.Blob()
+}
+
 // An encoder keeps its first failure.
 type encoder struct {
 	to   *bufio.Writer
@@ -205,6 +216,13 @@ func newDecoder(from io.Reader) *decoder { return &decoder{from: bufio.NewReader
 
 // next returns a message whose data lasts until the next call.
 func (d *decoder) next() (message, error) {
+	if err := d.nextBody(); err != nil {
+		return message{}, err
+	}
+	return parseMessage(d.body)
+}
+
+func (d *decoder) nextBody() error {
 	n, err := binary.ReadUvarint(d.from)
 	if err == nil && n > maxMessage {
 		err = fmt.Errorf("a message about the task's files has %d bytes", n)
@@ -214,12 +232,9 @@ func (d *decoder) next() (message, error) {
 		_, err = io.ReadFull(d.from, d.body)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errCutShort
+		return errCutShort
 	}
-	if err != nil {
-		return message{}, err
-	}
-	return parseMessage(d.body)
+	return err
 }
 
 // readAll returns every whole message, without its data. A crash may have torn the last.
