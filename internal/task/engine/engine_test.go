@@ -106,6 +106,18 @@ func TestACopyIsRemovedOnlyIfAnotherCertainlyHasItsFiles(t *testing.T) {
 	}
 }
 
+func TestNoMoveBeginsUntilAColdOneIsUndone(t *testing.T) {
+	m, task := newTestMover(t, new(fake)), mover.Task{ID: 1, Token: "t", Container: "web"}
+	web := transit.Container{Ref: transit.Ref{Engine: transit.Podman, ID: "web"}}
+	must(0, m.notes.Save(&transit.Note{Token: "t", Task: 1, Stage: transit.Restarting, Cold: true, Current: true, Containers: []transit.Container{web}}))
+	if err := must(m.Check(t.Context(), task)).ColdObstacle(); !errors.Is(err, errRestarting) {
+		t.Error("its check gave", err)
+	}
+	if err := m.PrepareCheckpoint(t.Context(), task, nil); !errors.Is(err, errRestarting) {
+		t.Error("its first step gave", err)
+	}
+}
+
 func TestALongPullCountsAsProgressUntilItsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var signs atomic.Int64

@@ -116,10 +116,20 @@ func (m *Mover) inTurn(ctx context.Context, id addr.ID, limit time.Duration, f f
 	})
 }
 
+var errRestarting = mover.Obstacle{Reason: "its containers have yet to start again after a cold move", Remedy: "try again", Passing: true, EvenCold: true}
+
+// restarting reports whether the sweep has yet to undo a cold move, whose note another move would replace.
+func (m *Mover) restarting(t mover.Task) bool {
+	n, _ := m.notes.Get(t.Token) // export meets any failure again
+	return n != nil && n.Stage == transit.Restarting
+}
+
 // Check implements mover.Checker.
 func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
 	if t.Container == "" {
 		return mover.Check(ctx, m.Inner, t)
+	} else if m.restarting(t) {
+		return mover.Report{Obstacles: []mover.Obstacle{errRestarting}}, nil
 	}
 	err = m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, turn *turn) error {
 		n, facts, err := m.describe(ctx, turn, t)
@@ -149,7 +159,9 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	var p parcel[any]
-	if t.Container != "" {
+	if m.restarting(t) {
+		return errRestarting
+	} else if t.Container != "" {
 		if err := m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, turn *turn) (err error) {
 			p, err = m.export(ctx, turn, t)
 			return err
@@ -328,8 +340,14 @@ func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
 func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 	ctx, cancel := context.WithTimeout(ctx, restartPatience)
 	defer cancel()
-	if err := m.endMove(ctx, n, transit.Restarting); err != nil {
-		return err
+	if n.Stage != transit.Restarting { // or else the sweep may be settling the note
+		if err := m.endMove(ctx, n, transit.Restarting); err != nil {
+			return err
+		}
+	}
+	if stillStopping(n) { // and needs its network, which a new agent gives it only after this
+		m.poke()
+		return nil
 	}
 	err := m.inTurn(ctx, n.Task, enginePatience, func(ctx context.Context, turn *turn) error { return m.advanceNoted(ctx, turn, n.Token) })
 	if ctx.Err() != nil || errors.Is(err, syscall.ENOSPC) || err != nil && m.notes.CheckRoom() != nil { // a full disk passes too

@@ -205,6 +205,13 @@ func eachStopped(n *transit.Note, visit func(*wrapper.Record) error) error {
 	})
 }
 
+func stillStopping(n *transit.Note) bool {
+	return slices.ContainsFunc(n.Containers, func(c transit.Container) bool {
+		r, err := wrapper.Find(c.Ref)
+		return err == nil && r.OutlivesSignal()
+	})
+}
+
 func (m *Mover) settle(ctx context.Context, engine Engine, n *transit.Note) error {
 	if err := errors.Join(m.startOwed(ctx, engine, n), engine.Settle(ctx, n)); err != nil {
 		return err

@@ -64,6 +64,17 @@ func (r *Record) send(s *stop) error {
 // Stopping reports whether BeginStop was called since the container last started.
 func (r *Record) Stopping() bool { return r.has(stopDueName) || r.has(stopSentName) }
 
+// OutlivesSignal reports whether a container that is Stopping is known to run yet.
+func (r *Record) OutlivesSignal() bool {
+	for _, name := range []string{stopDueName, stopSentName} {
+		if s, _ := r.loadStop(name); s != nil { // FinishStop meets any failure again
+			runs, _ := s.kill(0)
+			return runs
+		}
+	}
+	return false
+}
+
 // FinishStop sees a container that is Stopping to its end, and kills it once its time is up. Any process may call it, again and again.
 func (r *Record) FinishStop(ctx context.Context) error {
 	s, err := r.loadStop(stopDueName)
