@@ -138,3 +138,47 @@ func setWatchFlags(s subject, flags map[int]uint32) error {
 		return failure
 	})
 }
+
+type inotifyWatch struct {
+	descriptor
+	mask uint32
+}
+
+// inotifyWatches returns a stopped tree's, by their files.
+func inotifyWatches(tree Tree) (map[inodeKey][]inotifyWatch, error) {
+	all := map[inodeKey][]inotifyWatch{}
+	return all, eachDescriptor(tree, func(d descriptor) error {
+		if d.name != inotifyName {
+			return nil
+		}
+		marks, err := d.readMarks()
+		for _, m := range marks {
+			all[m.inodeKey] = append(all[m.inodeKey], inotifyWatch{d, m.mask})
+		}
+		return err
+	})
+}
+
+// unheard runs change while the watches on some directories are muted.
+func unheard(watches map[inodeKey][]inotifyWatch, dirs []string, change func() error) (err error) {
+	for _, dir := range dirs {
+		var s unix.Stat_t
+		if err := unix.Stat(dir, &s); err != nil {
+			return err
+		}
+		for _, w := range watches[inodeKey{s.Dev, s.Ino}] {
+			defer func() { err = cmp.Or(err, w.listen(dir, w.mask)) }()
+			if err := w.listen(dir, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return change()
+}
+
+func (w inotifyWatch) listen(path string, mask uint32) error {
+	return w.borrow(func(fd int) error {
+		_, err := unix.InotifyAddWatch(fd, path, mask|unix.IN_UNMOUNT) // which every watch hears, and a mask may not be empty
+		return os.NewSyscallError("inotify_add_watch", err)
+	})
+}

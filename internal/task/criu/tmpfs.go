@@ -159,13 +159,16 @@ func readTmpfs(m *mountinfo.Info) (root node, err error) {
 	return readNode(bare, ".", new(int64(smallTmpfs)))
 }
 
+// readNode changes the calling thread's directory.
 func readNode(dir int, name string, room *int64) (n node, err error) {
 	var s unix.Stat_t
 	if err := unix.Fstatat(dir, name, &s, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return n, err
 	}
 	n = node{Name: []byte(name), Mode: s.Mode, UID: s.Uid, GID: s.Gid, Device: s.Rdev, Times: []unix.Timespec{s.Atim, s.Mtim}}
-	if n.Attributes, err = readAttributes(dir, name, room); err != nil {
+	if err := unix.Fchdir(dir); err != nil {
+		return n, err
+	} else if n.Attributes, err = readAttributes(name, room); err != nil {
 		return n, err
 	}
 	kind := s.Mode & unix.S_IFMT
@@ -205,11 +208,8 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 	return n, err
 }
 
-// readAttributes changes the calling thread's directory. It fails for any that are long.
-func readAttributes(dir int, file string, room *int64) (all [][2][]byte, err error) {
-	if err := unix.Fchdir(dir); err != nil {
-		return nil, err
-	}
+// readAttributes fails for any that are long.
+func readAttributes(file string, room *int64) (all [][2][]byte, err error) {
 	names := make([]byte, nodeSize)
 	size, err := unix.Llistxattr(file, names)
 	for name := range bytes.FieldsFuncSeq(names[:max(size, 0)], func(r rune) bool { return r == 0 }) {

@@ -1,12 +1,15 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
@@ -71,7 +74,11 @@ func findDropped(m *mountinfo.Info) (all []droppedSocket, err error) {
 			return mover.Obstacle{Reason: path + " has several names, in a tmpfs that was not copied ahead", Remedy: "try again, or remove the others", Passing: true}
 		case info.Mode()&fs.ModeSocket != 0:
 			times := []unix.Timespec{unix.Timespec(s.Atim), unix.Timespec(s.Mtim)}
-			all = append(all, droppedSocket{[]byte(filepath.Dir(path)), node{Name: []byte(info.Name()), Mode: s.Mode, UID: s.Uid, GID: s.Gid, Times: times}})
+			n := node{Name: []byte(info.Name()), Mode: s.Mode, UID: s.Uid, GID: s.Gid, Times: times}
+			if n.Attributes, err = readAttributes(path, new(int64)); err != nil {
+				return fmt.Errorf("read the attributes of %s: %w", path, err)
+			}
+			all = append(all, droppedSocket{[]byte(filepath.Dir(path)), n})
 		}
 		return err
 	})
@@ -84,15 +91,16 @@ func restoreDropped(pid int, images Images) error {
 	if err := images.readJSON(droppedName, &all); err != nil && !gone(err) {
 		return err
 	}
+	watches := sync.OnceValues(func() (map[inodeKey][]inotifyWatch, error) { return inotifyWatches(Tree{Root: pid}) })
 	for _, s := range all {
-		if err := s.restore(pid); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := s.restore(pid, watches); err != nil {
 			return fmt.Errorf("make the file of a socket, %s/%s: %w", s.Dir, s.Name, err)
 		}
 	}
 	return nil
 }
 
-func (s droppedSocket) restore(pid int) error {
+func (s droppedSocket) restore(pid int, watches func() (map[inodeKey][]inotifyWatch, error)) error {
 	root, err := openRoot(pid)
 	if err != nil {
 		return err
@@ -103,11 +111,15 @@ func (s droppedSocket) restore(pid int) error {
 		return err
 	}
 	defer func() { _ = dir.Close() }()
-	var was unix.Stat_t
-	if err := unix.Fstat(int(dir.Fd()), &was); err != nil {
-		return err
-	} else if err := s.create(ownLink(dir)); err != nil {
+	if _, err := os.Lstat(ownLink(dir) + "/" + string(s.Name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return unix.UtimesNano(ownLink(dir), []unix.Timespec{was.Atim, was.Mtim})
+	var was unix.Stat_t
+	all, err := watches()
+	if err := cmp.Or(err, unix.Fstat(int(dir.Fd()), &was)); err != nil {
+		return err
+	}
+	return unheard(all, []string{ownLink(dir), ownLink(dir) + "/.."}, func() error {
+		return cmp.Or(s.create(ownLink(dir)), unix.UtimesNano(ownLink(dir), []unix.Timespec{was.Atim, was.Mtim}))
+	})
 }

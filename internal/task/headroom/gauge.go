@@ -32,10 +32,10 @@ func lessHalfSpare(free, total uint64) uint64 { return free - min(free, spare(to
 // MemoryGauge returns one for what [Memory] measures.
 func MemoryGauge() *Gauge { return memoryGauge("this host's memory", ownGroup, lessHalfSpare) }
 
-// MemoryGaugeOf returns one for the cgroups of another process. It leaves an eighth of each limit, up to 256 MiB, for that process.
+// MemoryGaugeOf returns one for the cgroups of another process. It leaves an eighth of each limit, up to 8 MiB, for that process.
 func MemoryGaugeOf(pid int) *Gauge {
 	find := sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.NewProc(pid)) })
-	return memoryGauge("the task's memory", find, func(free, total uint64) uint64 { return free - min(free, total/8, 256<<20) })
+	return memoryGauge("the task's memory", find, func(free, total uint64) uint64 { return free - min(free, total/8, 8<<20) })
 }
 
 func memoryGauge(what string, find func() (cgroup, error), less margin) *Gauge {
