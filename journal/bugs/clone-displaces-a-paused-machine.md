@@ -9,7 +9,7 @@
 **Fix.** The tasks come first. A host with anything to lose keeps its name against a caller at another IP address, until it is stated off. The leader alone decides that, so no format changes.
 A caller that has the holder's IP address still displaces it after 5 s, since no other machine can be reached there.
 
-**Cost.** A machine that crashes with tasks and returns at a new IP address is refused until `perch host off`. The refusal says so, and the packaged unit keeps trying. A drained one returns by itself.
+**Cost.** A machine that crashes with tasks and returns at a new IP address is refused until `perch host off`. The refusal says so, and the packaged unit keeps trying. A drained one returns by itself, [unless a restored store awaits it](restore-keeps-a-drained-host-from-a-new-address.md).
 
 **Dropped on paper.** A boot id differs in both cases. A note of the last registration on the disk is cloned with it. A search through other hosts finds a machine that is cut off in part, but not a paused one.
 

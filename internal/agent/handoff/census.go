@@ -27,7 +27,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 		return
 	}
 	if m.Incarnation != k.cfg.Incarnation {
-		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas, Routers: k.cfg.Routers, Version: k.Version()})
+		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas, Routers: k.cfg.Routers, Version: k.followed()})
 		return
 	}
 	if k.count == nil || k.count.sheet.Base != m.Base || m.Final && !k.count.sheet.Final {
@@ -153,6 +153,7 @@ func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 		k.forget(now, mv)
 	}
 	k.moves, k.count, k.reporter.failed = nil, nil, nil
+	k.saved.wentBack = k.saved.heard != 0 && k.saved.heard < k.Version()
 	k.reporter.counted, k.reporter.final = uint64(version), false
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {
 		m := addr.Mapping{ID: id, Locator: k.cfg.Self, Version: version, Epoch: epochs[id]}

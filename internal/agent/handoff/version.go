@@ -13,9 +13,18 @@ func (k *Keeper) Version() version.Number { return version.Number(k.version.Load
 // Version is the keeper's.
 func (p *Port) Version() version.Number { return p.task.keeper.Version() }
 
+// followed returns the version that a restored store must catch up with. That store's own probes do not lower it.
+func (k *Keeper) followed() version.Number {
+	if k.saved.wentBack {
+		return k.saved.heard
+	}
+	return k.Version()
+}
+
 func (k *Keeper) hearVersion(to version.Number, fresh bool) {
 	if s := &k.saved; fresh && to != 0 && to != s.heard || to > k.Version() {
 		s.heard, s.due = to, s.due || to != cmp.Or(s.heard, k.Version())
+		s.wentBack = s.wentBack && to < k.Version()
 	}
 	if to > k.Version() {
 		k.version.Store(uint32(to))

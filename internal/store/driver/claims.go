@@ -42,6 +42,8 @@ func (l *leader) vet(now time.Time, c *call) bool {
 		refusal, decided = l.clearWay(now, op)
 	} else if doubt, doubted := l.m.DoubtsPeerings(c.cmd); doubted {
 		refusal, decided = doubt, false
+	} else if doubt, doubted := l.m.DoubtsMachine(c.cmd.Op()); doubted {
+		refusal, decided = doubt, false
 	} else if doubt, doubted := l.m.DoubtsTenant(c.cmd.Op()); doubted {
 		refusal, decided = doubt, false
 	}

@@ -140,7 +140,12 @@ func (l *leader) hearPage(now time.Time, j *rejoiner, h *state.Host, m *wire.Hol
 	next := j.add(m)
 	switch last := j.end() == m.Total; {
 	case len(j.bytes) >= rejoinPage, last && (next || !l.m.WaitsForPeer(h)):
-		l.passOn(j, &state.Rejoin{Locator: j.at, Base: m.Base, Sum: j.sum, Offset: j.from, Total: m.Total, Page: string(j.bytes)})
+		op := &state.Rejoin{Locator: j.at, Base: m.Base, Sum: j.sum, Offset: j.from, Total: m.Total, Page: string(j.bytes)}
+		if other := op.Usurper(l.m); other != nil {
+			l.logger.Warn("an empty host gives way to the earlier holder of its name", "host", other.Name, "at", other.Locator, "holder", j.at)
+			l.propose(&state.SwitchOff{Host: other.Name, Incarnation: other.Incarnation, IfEmpty: true}, func(time.Time, state.Outcome, error) {})
+		}
+		l.passOn(j, op)
 	case next:
 		l.askHost(now, j, h)
 	}

@@ -7,6 +7,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/peering"
+	"perch.example/perch/internal/version"
 )
 
 // Any one host of the lost history may be the only one to have heard that a peering ended. So a closed store's
@@ -109,6 +110,8 @@ func (m *Machine) DoubtsPeerings(c Command) (refusal Outcome, doubted bool) {
 		return refusal, false
 	}
 	switch ops, _ := op.Unpeerings(m); {
+	case !m.Closed() && op.Peerings == EndPeerings && len(m.tenancy.peerings.Pairs) > 0:
+		return Refusal(WrongState, "the store is already open; end its peerings with `perch tenant unpeer`"), true
 	case op.fate(m) == KeepPeerings:
 	case m.uncounted > 0 && !op.LeaveSilent:
 		return m.stillAwaited(), true
@@ -125,6 +128,10 @@ func (m *Machine) DoubtsPeerings(c Command) (refusal Outcome, doubted bool) {
 // Unpeerings returns the operations that must follow a Reopen which is not amended, and what to tell the operator.
 // An operation needs both tenants' names, and hosts tell a restored store only their numbers.
 func (op *Reopen) Unpeerings(m *Machine) (ops []*SetPeering, notice string) {
+	if m.Closed() && op.LeaveSilent && m.uncounted > 0 && len(m.tenancy.peerings.Pairs) == 0 && m.Version() >= version.V5 {
+		// Ending any pair gives the empty set a version that outranks a silent host's.
+		return []*SetPeering{{A: addr.DefaultTenant, B: "any"}}, ""
+	}
 	if op.fate(m) != EndPeerings {
 		return nil, ""
 	}

@@ -101,3 +101,20 @@ func TestHostsThatWereNeverGivenThePeeringsBearNoneOut(t *testing.T) {
 		t.Error("the tenants are peered again")
 	}
 }
+
+func TestALateHostAddsNoPeeringToAStoreReopenedWithNone(t *testing.T) {
+	lost := newWorld(t, 1)
+	w := lost.branch(0)
+	lost.must(&SetPeering{A: "a", B: "b", Peered: true}, Committed)
+	op := &Reopen{LeaveSilent: true}
+	unpeerings, _ := op.Unpeerings(w.Machine)
+	w.must(op, Committed)
+	for _, op := range unpeerings {
+		w.must(op, Committed)
+	}
+	account := lost.account(0)
+	account.Peerings = lost.Peerings()
+	if w.rejoin(locator(0), account); len(w.Peerings().Pairs) != 0 {
+		t.Error("the tenants are peered again")
+	}
+}

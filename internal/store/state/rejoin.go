@@ -126,6 +126,24 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
+// Usurper returns the empty host that has taken this one's name since the restore, with the same certificate, if this one
+// has tasks. The store would have refused it had it known the name, so the leader switches it off first.
+func (op *Rejoin) Usurper(m *Machine) *Host {
+	h := m.byLocator[op.Locator]
+	if h == nil || !h.nameless() || op.Base != h.Acked || op.Offset != 0 {
+		return nil
+	}
+	a, header, copies, ok := op.read(h)
+	if !ok || len(copies) == 0 && a.whole() || len(m.rivals(h, header, copies)) > 0 {
+		return nil
+	}
+	other := m.byName[header.Name]
+	if other == nil || other.Off || other.MayLose() || other.Incarnation < uint64(m.Timeline()) || other.Member != header.Member {
+		return nil
+	}
+	return other
+}
+
 // read returns what is in the page, and the host's account once it has got that far.
 func (op *Rejoin) read(h *Host) (a account, header *census.Host, copies []census.Copy, ok bool) {
 	rest := []byte(op.Page)

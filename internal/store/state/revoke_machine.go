@@ -62,6 +62,30 @@ func (h *Host) onMachineOf(other *Host) bool {
 	return h.Unreachable == other.Unreachable
 }
 
+// DoubtsMachine refuses to revoke a silent host while another answers at its address that may be on its machine, or on a successor.
+func (m *Machine) DoubtsMachine(op Op) (refusal Outcome, doubted bool) {
+	revoke, revokes := op.(*Revoke)
+	if !revokes {
+		return refusal, false
+	}
+	named := m.byName[revoke.Name]
+	if named == nil || named.Off || !named.Unreachable || named.machine == "" {
+		return refusal, false
+	}
+	_, revoked := revoke.machine(m)
+	for _, h := range m.hosts {
+		switch {
+		case h.Off || h.Unreachable || h.machine == "" || ipOf(h.Locator) != ipOf(named.Locator) || slices.Contains(revoked, h):
+		case !comparableMachines(h.machine, named.machine):
+			refusal, doubted = Refusal(WrongState, "host %q answers at its address; if that is the same machine, revoke that host first, "+
+				"and otherwise first run `perch host off %s`", h.Name, named.Name), true
+		case h.machine != named.machine: // the address has gone to another machine
+			return Outcome{}, false
+		}
+	}
+	return refusal, doubted
+}
+
 // ambiguous refuses a name that is one machine's host's, and has been given to another by a token.
 func (op *Revoke) ambiguous(m *Machine) (refusal Outcome, is bool) {
 	h, v := m.byName[op.Name], m.membership.members[op.Name]

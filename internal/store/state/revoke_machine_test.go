@@ -111,3 +111,22 @@ func TestARevocationTakesNoAgentWithoutRootForAnotherMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationAsksAboutAnAgentBesideASilentHost(t *testing.T) {
+	w := newFleet(t)
+	w.must(&RegisterHost{Name: "root", Locator: machineAt(1, 1), Machine: "firmware"}, Committed)
+	w.must(&RegisterHost{Name: "gateway", Locator: machineAt(1, 2), Machine: "disk" + WithoutRoot, Credential: w.join("gateway", 0)}, Committed)
+	expect := func(name string, want bool) {
+		t.Helper()
+		if _, doubted := w.DoubtsMachine(&Revoke{Name: name}); doubted != want {
+			t.Errorf("revoking %s: refused is %v", name, doubted)
+		}
+	}
+	expect("root", false)
+	h := w.HostNamed("root")
+	w.as(Key{}, &Progress{Host: h.ID, Incarnation: h.Incarnation, Unreachable: true})
+	expect("root", true)
+	expect("gateway", false)
+	w.must(&RegisterHost{Name: "successor", Locator: machineAt(1, 3), Machine: "other", Credential: w.join("successor", 0)}, Committed)
+	expect("root", false)
+}

@@ -283,3 +283,23 @@ func TestNeitherTotalsNorTracesCallAnUnknownTaskLost(t *testing.T) {
 	w.rejoin(locator(2), backup.account(2))
 	expect(0, 2)
 }
+
+func TestOnlyAnEmptyNewcomerGivesWayToAHostThatTheBackupLacks(t *testing.T) {
+	lost := newWorld(t, 1)
+	w := lost.branch(0)
+	lost.register(1)
+	empty, busy := lost.account(1), lost.account(1)
+	busy.Copies = []census.Copy{{ID: 7, Epoch: 1, Kind: "echo", Stage: census.Running}}
+	w.as(Key{}, &Seek{Locator: locator(1), Incarnation: busy.Incarnation})
+	w.must(&RegisterHost{Name: name(1), Locator: locator(2)}, Committed)
+	usurper := func(a *census.Host) *Host {
+		b := a.Append(nil)
+		return (&Rejoin{Locator: locator(1), Base: w.HostAt(locator(1)).Acked, Total: uint32(len(b)), Page: string(b)}).Usurper(w.Machine)
+	}
+	if usurper(busy) != w.host(1) || usurper(empty) != nil {
+		t.Error("it must give way just to a host with tasks")
+	}
+	if w.host(1).count++; usurper(busy) != nil {
+		t.Error("a host with a task gives way")
+	}
+}
