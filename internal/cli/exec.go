@@ -103,7 +103,9 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 		case sig := <-signals:
 			_ = cmd.Process.Signal(sig) // it may have just ended
 		case err := <-ended:
-			if err != nil && hasLeft() {
+			if gone := hasLeft(); gone && err == nil {
+				return netns.EndVisitors(mounts)
+			} else if gone {
 				return errors.Join(fmt.Errorf("task %v has left this machine, or ended", id), netns.EndVisitors(mounts))
 			} else if cmd.ProcessState == nil {
 				return err

@@ -62,25 +62,29 @@ func (h *Host) onMachineOf(other *Host) bool {
 	return h.Unreachable == other.Unreachable
 }
 
-// DoubtsMachine refuses to revoke a silent host while another answers at its address that may be on its machine, or on a successor.
+// DoubtsMachine refuses to revoke a host that is silent or off, while another at its address may be on its machine or on a
+// successor. Even a reinstalled machine keeps its identity, so only retiring the host says that it has been replaced.
 func (m *Machine) DoubtsMachine(op Op) (refusal Outcome, doubted bool) {
 	revoke, revokes := op.(*Revoke)
 	if !revokes {
 		return refusal, false
 	}
 	named := m.byName[revoke.Name]
-	if named == nil || named.Off || !named.Unreachable || named.machine == "" {
+	if named == nil || named.Retired || !named.Off && !named.Unreachable || named.machine == "" {
 		return refusal, false
 	}
-	_, revoked := revoke.machine(m)
+	name, revoked := revoke.machine(m)
+	if m.shutOut(name) {
+		return refusal, false
+	}
 	for _, h := range m.hosts {
 		switch {
-		case h.Off || h.Unreachable || h.machine == "" || ipOf(h.Locator) != ipOf(named.Locator) || slices.Contains(revoked, h):
-		case !comparableMachines(h.machine, named.machine):
-			refusal, doubted = Refusal(WrongState, "host %q answers at its address; if that is the same machine, revoke that host first, "+
-				"and otherwise first run `perch host off %s`", h.Name, named.Name), true
-		case h.machine != named.machine: // the address has gone to another machine
+		case h.Off || h.Unreachable && !named.Off || h.machine == "" || ipOf(h.Locator) != ipOf(named.Locator) || slices.Contains(revoked, h):
+		case h.machine != named.machine && comparableMachines(h.machine, named.machine): // the address has gone to another machine
 			return Outcome{}, false
+		case h.machine != named.machine || named.Off:
+			refusal, doubted = Refusal(WrongState, "host %q is at its address; if that is the same installation, revoke that host first, "+
+				"and otherwise first state that %q is off, and retire it", h.Name, named.Name), true
 		}
 	}
 	return refusal, doubted

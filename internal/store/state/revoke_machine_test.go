@@ -129,4 +129,13 @@ func TestARevocationAsksAboutAnAgentBesideASilentHost(t *testing.T) {
 	expect("gateway", false)
 	w.must(&RegisterHost{Name: "successor", Locator: machineAt(1, 3), Machine: "other", Credential: w.join("successor", 0)}, Committed)
 	expect("root", false)
+	for _, name := range []string{"successor", "root"} {
+		w.must(&SwitchOff{Host: name}, Committed)
+		expect("root", true)
+	}
+	w.must(&Retire{Selection{Hosts: []string{"root"}}}, Committed)
+	expect("root", false)
+	if w.must(&Revoke{Name: "root", Seed: 1}, Committed); w.HostNamed("gateway").Off {
+		t.Error("a retired host takes its successor with it")
+	}
 }
