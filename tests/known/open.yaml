@@ -41,12 +41,11 @@ bugs:
     text: >-
       If a node's agent and its `perch-services` are both down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. With a `failureThreshold` of 1, the agent's stop alone can do so, as can a freeze without `perch-services`. Drain the node first.
     scripts: [stopped-agent-and-services-fail-a-liveness-probe]
-  - name: first-move-from-0-5-has-some-of-its-losses
+  - name: clone-with-a-task-displaces-a-host-that-the-backup-lacks
     kind: lost data
     text: >-
-      The first move of a program that 0.5 started keeps a few of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
-      Any can take another's file whose name the program once used, and drops `__pycache__` and some reserved room. A move back can overwrite a host's file that it only read. Start such a program again with 0.6.
-    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop]
+      A host that joined after the backup is silent during a restore, and a clone takes its name and gets a task. The original's programs are stopped when it returns. Stop clones before `perch store reopen --leave-silent`.
+    scripts: [clone-with-a-task-displaces-a-host-that-the-backup-lacks]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -110,6 +109,11 @@ bugs:
     text: >-
       A live move from a host that still runs 0.5 drops an fcntl lock that a forked process took through an inherited descriptor, so another can take it. Move such a task cold.
     scripts: [move-from-0-5-drops-a-workers-lock]
+  - name: dry-run-counts-one-disk-as-two
+    kind: wrong answer
+    text: >-
+      If tasks have their files on two disks of a source, and the target has only one, a dry run can pass though they do not all fit. The move that does not fit is refused before its freeze. Compare the sum of the DISK column with the target's room.
+    scripts: [dry-run-counts-one-disk-as-two]
   - name: drain-in-mid-upgrade-moves-no-program
     kind: crash or hang
     text: >-
@@ -155,6 +159,21 @@ bugs:
     text: >-
       Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
     scripts: [old-admin-certificate-gets-the-new-keys]
+  - name: restore-readmits-a-revoked-machine-that-rejoined
+    kind: hole
+    text: >-
+      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
+    scripts: [restore-readmits-a-revoked-machine-that-rejoined, restore-in-mid-upgrade-readmits-a-revoked-machine]
+  - name: late-host-adds-to-the-peerings-that-reopen-kept
+    kind: hole
+    text: >-
+      A host misses an unpeering, the others reboot, and a restored store is reopened without it. If the store kept other peerings, or did not know of that host, its return brings the ended one back. Check the peerings when it returns.
+    scripts: [late-host-adds-to-the-peerings-that-reopen-kept]
+  - name: revocation-misses-a-silent-gateway
+    kind: hole
+    text: >-
+      A revocation misses another user's gateway or Go program with its own certificate on that machine, if that alone is silent, or the named host is retired. Revoke each name that the machine joined under.
+    scripts: [revocation-misses-a-silent-gateway]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -310,17 +329,47 @@ bugs:
     text: >-
       A drained host whose agent is scraped but not ready, as after a reboot while it is cut off, raises `PerchHostsDown`. Stop its agent for the maintenance.
     scripts: [unready-host-at-rest-raises-an-alert]
-  - name: tcp-sleeps-after-a-long-freeze
-    kind: other promise
-    text: >-
-      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
-    scripts: [tcp-sleeps-after-a-long-freeze]
   - name: node-that-has-served-millions-never-moves-live # replaces current-node-never-moves-live
     kind: other promise
     text: >-
       A current Node is refused a live move once its io_uring has made over 4,194,304 changes to its epoll set, or has a worker thread in the kernel. Restart it, or forbid `io_uring_setup` with seccomp.
     tests:
       - {package: tests/memory, name: TestARingMovesHoweverManyRequestsItHasServed}
+  - name: tcp-sleeps-after-a-long-freeze
+    kind: other promise
+    text: >-
+      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
+    scripts: [tcp-sleeps-after-a-long-freeze]
+  - name: journal-of-a-volume-fills-the-first-disk
+    kind: other promise
+    text: >-
+      A volume's move needs about 1 KiB for each file in the target's `task-data-dir`, even if the volume goes to another disk. Without that room it is refused, as a dry run foretells, though 0.5 moved it. Make room there.
+    scripts: [journal-of-a-volume-fills-the-first-disk]
+  - name: restore-keeps-a-drained-host-from-a-new-address
+    kind: other promise
+    text: >-
+      A drained machine that is down during a restore, and boots at a new IP address, is refused. Run `perch host off` for it.
+    scripts: [restore-keeps-a-drained-host-from-a-new-address]
+  - name: upgrade-makes-an-agent-without-root-another-machine
+    kind: other promise
+    text: >-
+      A gateway or Go program without root is upgraded before the store. If it later crashes, it is refused on a new port until `perch host off`. Upgrade the store first.
+    scripts: [upgrade-makes-an-agent-without-root-another-machine]
+  - name: exec-leaves-a-detached-job
+    kind: other promise
+    text: >-
+      A background job that outlives its `perch exec` is not killed when the task moves. Have the command wait for it.
+    scripts: [exec-leaves-a-detached-job]
+  - name: move-drops-the-file-of-a-closed-listener
+    kind: other promise
+    text: >-
+      If a server has closed its Unix listener but still has a connection that it accepted, a live move removes the listener's file.
+    scripts: [move-drops-the-file-of-a-closed-listener]
+  - name: move-changes-the-time-of-a-listeners-file
+    kind: other promise
+    text: >-
+      After a live move, the file of a bound Unix socket has the time of the move as its modification time.
+    scripts: [move-changes-the-time-of-a-listeners-file]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
