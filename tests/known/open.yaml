@@ -46,6 +46,12 @@ bugs:
     text: >-
       A host that joined after the backup is silent during a restore, and a clone takes its name and gets a task. The original's programs are stopped when it returns. Stop clones before `perch store reopen --leave-silent`.
     scripts: [clone-with-a-task-displaces-a-host-that-the-backup-lacks]
+  - name: first-move-from-0-5-has-some-of-its-losses
+    kind: lost data
+    text: >-
+      The first move of a program that 0.5 started keeps a few of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
+      Any can take another's file whose name the program once used, and drops `__pycache__` and some reserved room. A move back can overwrite a host's file that it only read. Start such a program again with 0.6.
+    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -159,11 +165,6 @@ bugs:
     text: >-
       Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
     scripts: [old-admin-certificate-gets-the-new-keys]
-  - name: restore-readmits-a-revoked-machine-that-rejoined
-    kind: hole
-    text: >-
-      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
-    scripts: [restore-readmits-a-revoked-machine-that-rejoined, restore-in-mid-upgrade-readmits-a-revoked-machine]
   - name: late-host-adds-to-the-peerings-that-reopen-kept
     kind: hole
     text: >-
@@ -174,6 +175,11 @@ bugs:
     text: >-
       A revocation misses another user's gateway or Go program with its own certificate on that machine, if that alone is silent, or the named host is retired. Revoke each name that the machine joined under.
     scripts: [revocation-misses-a-silent-gateway]
+  - name: restore-readmits-a-revoked-machine-that-rejoined
+    kind: hole
+    text: >-
+      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
+    scripts: [restore-readmits-a-revoked-machine-that-rejoined, restore-in-mid-upgrade-readmits-a-revoked-machine]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -335,11 +341,6 @@ bugs:
       A current Node is refused a live move once its io_uring has made over 4,194,304 changes to its epoll set, or has a worker thread in the kernel. Restart it, or forbid `io_uring_setup` with seccomp.
     tests:
       - {package: tests/memory, name: TestARingMovesHoweverManyRequestsItHasServed}
-  - name: tcp-sleeps-after-a-long-freeze
-    kind: other promise
-    text: >-
-      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
-    scripts: [tcp-sleeps-after-a-long-freeze]
   - name: journal-of-a-volume-fills-the-first-disk
     kind: other promise
     text: >-
@@ -370,6 +371,11 @@ bugs:
     text: >-
       After a live move, the file of a bound Unix socket has the time of the move as its modification time.
     scripts: [move-changes-the-time-of-a-listeners-file]
+  - name: tcp-sleeps-after-a-long-freeze
+    kind: other promise
+    text: >-
+      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
+    scripts: [tcp-sleeps-after-a-long-freeze]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
