@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -86,11 +89,12 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 		}
 	}()
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT)
 	defer signal.Stop(signals)
 	cmd := exec.CommandContext(here, args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), "PERCH_ADDRESS="+id.String())
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = a.stdin, a.stdout, a.stderr
+	modes := foregroundModes(a.stdin)
 	mounts, err := supervisor.Visit(namespace, machine.Dir(), cmd)
 	if err != nil {
 		return err
@@ -106,11 +110,34 @@ func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, a
 			if gone := hasLeft(); gone && err == nil {
 				return netns.EndVisitors(mounts)
 			} else if gone {
-				return errors.Join(fmt.Errorf("task %v has left this machine, or ended", id), netns.EndVisitors(mounts))
+				return errors.Join(fmt.Errorf("task %v has left this machine, or ended", id), netns.EndVisitors(mounts), restoreModes(a.stdin, modes))
 			} else if cmd.ProcessState == nil {
 				return err
 			}
 			return exitStatus(supervisor.ExitCode(cmd))
 		}
 	}
+}
+
+// foregroundModes returns nil unless the input is a terminal that is this job's to set, or was that of a job that has ended.
+func foregroundModes(input io.Reader) *term.State {
+	f, is := input.(*os.File)
+	if !is {
+		return nil
+	}
+	job, err := unix.IoctlGetUint32(int(f.Fd()), unix.TIOCGPGRP)
+	if err != nil || int(job) != unix.Getpgrp() && !errors.Is(unix.Kill(-int(job), 0), unix.ESRCH) {
+		return nil
+	}
+	modes, _ := term.GetState(int(f.Fd())) // or it has hung up
+	return modes
+}
+
+// restoreModes does for a killed command what it would have done as it ended.
+func restoreModes(input io.Reader, modes *term.State) error {
+	if modes == nil || foregroundModes(input) == nil {
+		return nil
+	}
+	signal.Ignore(unix.SIGTTOU) // a killed shell has not given the terminal back
+	return term.Restore(int(input.(*os.File).Fd()), modes)
 }
