@@ -28,23 +28,28 @@ func Below(supervisor int) (all []int, detached bool, err error) {
 // CheckInheritedLocks fails if a process under a supervisor has an fcntl lock that CRIU would not read, since it may meet
 // the open file in another process first. It is exact for a program that is stopped.
 func CheckInheritedLocks(supervisor int) error {
-	all := Tree{Root: supervisor}
-	return eachDescriptor(all, func(d descriptor) error {
+	var locked []descriptor
+	byName := map[string][]descriptor{}
+	unlisted := eachDescriptor(Tree{Root: supervisor}, func(d descriptor) error {
 		locks, err := readLocks(subject{descriptor: d})
-		if !slices.ContainsFunc(locks, func(l lock) bool { return l.Kind == "POSIX" }) {
-			return err
+		if slices.ContainsFunc(locks, func(l lock) bool { return l.Kind == "POSIX" }) {
+			locked = append(locked, d)
 		}
-		later, err := tree(d.pid)
-		inherited := false
-		err = cmp.Or(err, eachDescriptor(all, func(other descriptor) error {
-			inherited = inherited || !slices.Contains(later, other.pid) && d.isTwin(other)
-			return nil
-		}))
-		if inherited {
-			return mover.Obstacle{Reason: "a worker would lose the lock on " + d.name + " that it took through an inherited descriptor", Remedy: "give up the lock, or move it cold"}
-		}
+		byName[d.name] = append(byName[d.name], d)
 		return err
 	})
+	for _, d := range locked {
+		for _, other := range byName[d.name] {
+			if other.pid == d.pid || !d.isTwin(other) {
+				continue
+			} else if later, err := tree(d.pid); err != nil {
+				return err
+			} else if !slices.Contains(later, other.pid) {
+				return d.blame(mover.Obstacle{Reason: "a worker would lose the lock on " + d.name + " that it took through an inherited descriptor", Remedy: "give up the lock, or move it cold"})
+			}
+		}
+	}
+	return unlisted
 }
 
 // ForeseeLocks is that for a running program. It passes over locks that are held only briefly.
@@ -60,26 +65,34 @@ func ForeseeLocks(supervisor int) (all []mover.Obstacle) {
 	return all
 }
 
-// ForeseeDatabases returns those of running processes for which a target would refuse them.
-func ForeseeDatabases(pids []int) (all []mover.Obstacle) {
+// ForeseeDatabases returns those of running processes for which a target would refuse them,
+// and whether they have any that a target of 0.5 would damage.
+func ForeseeDatabases(pids []int) (all []mover.Obstacle, changeable bool) {
 	for _, pid := range pids {
 		s, err := readStatus(pid)
-		if p := (process{pid: pid, status: s}); err == nil && !s.ended && !isRecoverable(p) {
-			err = checkDatabases(Tree{still: []process{p}})
+		if p := (process{pid: pid, status: s}); err == nil && !s.ended {
+			var found databases
+			if !found.foresee(p) {
+				err = checkDatabases(Tree{still: []process{p}})
+			}
+			changeable = changeable || found.changeable
 		}
 		if o, is := errors.AsType[mover.Obstacle](err); is { // the target meets any other failure
 			all = append(all, o)
 		}
 	}
-	return all
+	return all, changeable
 }
 
-// isRecoverable reports whether each database has a record, if only with the numbers of a host that 0.5 moved it from.
-func isRecoverable(p process) bool {
+// foresee reports whether each database has a record, if only with the numbers of a host that 0.5 moved it from.
+func (d *databases) foresee(p process) bool {
 	var survey sqlite.Survey
 	suspects, files, err := listSuspects(p)
 	if err = cmp.Or(err, survey.Recover(p.pid, files, nil)); err == nil {
-		err = new(databases).add(p.ownID, suspects, &survey)
+		err = d.add(p.ownID, suspects, &survey)
+	}
+	if err != nil { // so any of them may have a connection
+		d.changeable = slices.ContainsFunc(suspects, func(s suspect) bool { return s.changeable })
 	}
 	return err == nil || errors.Is(err, sqlite.ErrBusy)
 }

@@ -27,7 +27,9 @@ const (
 type Audit struct {
 	// Machine and Name are as in a [Task].
 	Machine, Name string
+	Supervisor    int
 	Processes     []int
+	Cold          bool
 	// Copied says that the rounds before the stop have ended. They have opened every file, so the audit may too.
 	Copied bool
 	// Strays says that some of the processes are unknown to the sender, and will be stopped.
@@ -36,12 +38,15 @@ type Audit struct {
 
 // Run returns what the move would lose. It takes the target to share only remote storage.
 func (a Audit) Run(ctx context.Context) (all []*Obstacle, err error) {
-	h, err := askHistory(a.Machine, a.Name)
+	h, err := a.askHistory()
 	dir, unresolved := filepath.EvalSymlinks(a.Machine)
 	if err := cmp.Or(err, unresolved); err != nil {
 		return nil, err
 	}
-	s := NewSender(Task{Recorder: &Recorder{dir: dir, task: a.Name, told: &h}, Processes: func() ([]int, error) { return a.Processes, nil }})
+	s := NewSender(Task{
+		Recorder: &Recorder{dir: dir, task: a.Name, told: &h}, Cold: a.Cold,
+		Processes: func() ([]int, error) { return a.Processes, nil },
+	})
 	s.history = []string{} // so it needs no ledger
 	p, regions, err := s.begin(ctx, newEncoder(io.Discard), false)
 	if err != nil {
@@ -69,10 +74,10 @@ func (a Audit) Run(ctx context.Context) (all []*Obstacle, err error) {
 }
 
 // askHistory rebuilds a program's from what its recorder tells its peers.
-func askHistory(machine, task string) (history, error) {
+func (a Audit) askHistory() (history, error) {
 	h := history{dirs: map[string]usedDir{}}
-	err := eachPeersNote(machine, func(string) bool { return true }, func(m message) {
-		if m.other != task {
+	err := eachPeersNote(a.Machine, a.mayBeOwn, func(m message) {
+		if m.other != a.Name {
 			return
 		}
 		u := use(m.offset)
@@ -87,6 +92,22 @@ func askHistory(machine, task string) (history, error) {
 	return h, err
 }
 
+// mayBeOwn is false for a recorder that is certainly another supervisor's, which may be paused.
+func (a Audit) mayBeOwn(socket string) bool {
+	var owner *unix.Ucred
+	err := withSockets(a.Machine, func(dir string) error {
+		fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		if err = unix.Connect(fd, &unix.SockaddrUnix{Name: filepath.Join(dir, socket)}); err == nil {
+			owner, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
+		}
+		return cmp.Or(err, unix.Close(fd))
+	})
+	return err != nil || int(owner.Pid) == a.Supervisor
+}
+
 // checkAllUsed is for a directory that the program has made, and that 0.5 takes for a common one.
 func (h history) checkAllUsed(dir string) error {
 	entries, err := os.ReadDir(dir)
@@ -98,7 +119,13 @@ func (h history) checkAllUsed(dir string) error {
 }
 
 func (a Audit) look(p *pass, r *region) error {
-	names, err := p.list(&channel{region: r})
+	c := &channel{region: r}
+	if c.listeners = p.listeners; a.Cold && c.listeners != nil { // list would put a watched region off until the stop
+		if _, err := c.scan(); err != nil {
+			return err
+		}
+	}
+	names, err := p.list(c)
 	for i := 0; i < len(names) && err == nil; i++ {
 		if n := names[i]; r.flags.letWrite(n.mine) {
 			err = unlessDisplaced(r.at(n.rel, func(s spot) error { return a.lookAt(n, s) }))
@@ -108,7 +135,7 @@ func (a Audit) look(p *pass, r *region) error {
 }
 
 func (a Audit) lookAt(n *name, s spot) error {
-	if n.kind() == unix.S_IFSOCK {
+	if n.kind() == unix.S_IFSOCK && !a.Cold {
 		return s.pinned(unix.S_IFSOCK, func(socket pin, _ status) error {
 			all, err := socket.xattrs()
 			if slices.ContainsFunc(all, func(x xattr) bool { return x.name == "system.posix_acl_access" }) {

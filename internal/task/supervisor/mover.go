@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -199,7 +200,7 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		if err := cmp.Or(checkNotFrom04(ctx, t), showTo04(ctx, t)); err != nil {
 			return err
 		}
-		return audited(ctx, t, func() error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
+		return audited(ctx, t, preface, func() error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
 	})
 	if absent(err) {
 		return errUnsupervised
@@ -227,6 +228,7 @@ const formatMark = "Perch 0.5's "
 func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	rest := bufio.NewReader(preface)
 	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
+	line = bytes.TrimPrefix(line, []byte(databaseMark))
 	head, device, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(string(line)), formatMark), deviceMark)
 	name, all := strings.CutSuffix(head, privileged)
 	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -34,16 +35,22 @@ const findingsFD = 3
 
 const startedBy05 = "release 0.5 started the task, and "
 
+// databaseMark precedes the preface of a program with an open database. A target of 0.5 refuses that, and quotes 20 characters.
+const databaseMark = "SQLite, needing 0.6;"
+
 type audit struct {
 	Task       mover.Task
 	Supervisor int
 	// Copied is as in a [files.Audit].
 	Copied bool
+
+	hasDatabase bool // at the last look
 }
 
 type findings struct {
-	Obstacles []mover.Obstacle
-	Failure   string
+	Obstacles   []mover.Obstacle
+	HasDatabase bool
+	Failure     string
 }
 
 // auditOf returns nil unless a task is a program with such a supervisor.
@@ -77,7 +84,7 @@ func auditOf(t mover.Task) (*audit, error) {
 }
 
 // audited runs a source's PrepareCheckpoint between two audits, if it needs them.
-func audited(ctx context.Context, t mover.Task, prepare func() error) error {
+func audited(ctx context.Context, t mover.Task, preface io.Writer, prepare func() error) error {
 	a, err := auditOf(t)
 	if err != nil {
 		return err
@@ -85,7 +92,13 @@ func audited(ctx context.Context, t mover.Task, prepare func() error) error {
 		return prepare()
 	} else if err := a.refusal(ctx); err != nil {
 		return err
-	} else if err := prepare(); err != nil {
+	}
+	if a.hasDatabase {
+		if _, err := io.WriteString(preface, databaseMark); err != nil {
+			return err
+		}
+	}
+	if err := prepare(); err != nil {
 		return err
 	}
 	a.Copied = true
@@ -136,6 +149,7 @@ func (a *audit) obstacles(ctx context.Context) ([]mover.Obstacle, error) {
 	for i, o := range found.Obstacles {
 		found.Obstacles[i].Reason = startedBy05 + o.Reason
 	}
+	a.hasDatabase = found.HasDatabase
 	return found.Obstacles, nil
 }
 
@@ -174,7 +188,7 @@ func runAudit(stage, text string) error {
 	if err == nil && stage == enterStage {
 		err = a.enter(text)
 	} else if err == nil {
-		found.Obstacles, err = a.run()
+		found, err = a.run()
 	}
 	if err != nil {
 		found.Failure = err.Error()
@@ -206,16 +220,19 @@ func (a *audit) enter(text string) error {
 	return fmt.Errorf("enter its mounts: %w", err)
 }
 
-func (a *audit) run() (all []mover.Obstacle, _ error) {
+func (a *audit) run() (all findings, _ error) {
 	pids, detached, err := criu.Below(a.Supervisor)
 	if err != nil {
-		return nil, err
+		return all, err
 	}
 	if !a.Copied && !a.Task.Cold {
-		all = append(criu.ForeseeDatabases(pids), criu.ForeseeLocks(a.Supervisor)...)
+		all.Obstacles, all.HasDatabase = criu.ForeseeDatabases(pids)
+		all.Obstacles = append(all.Obstacles, criu.ForeseeLocks(a.Supervisor)...)
 	}
 	found, err := files.Audit{
-		Machine: a.Task.Dir, Name: a.Task.ID.String(), Processes: pids, Copied: a.Copied, Strays: detached && a.Task.Cold,
+		Machine: a.Task.Dir, Name: a.Task.ID.String(), Supervisor: a.Supervisor, Processes: pids,
+		Cold: a.Task.Cold, Copied: a.Copied, Strays: detached && a.Task.Cold,
 	}.Run(context.Background())
-	return append(all, fileObstacles(found)...), err
+	all.Obstacles = append(all.Obstacles, fileObstacles(found)...)
+	return all, err
 }
