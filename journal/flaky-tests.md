@@ -144,3 +144,9 @@ Every move then aborted, since no target answered within 500 ms. That is the ope
 ## A long freeze, again
 
 `TestField01ConnectionsResumeAfterLongFreezes` failed once more, and [the product was at fault](bugs/restored-socket-measures-the-freeze.md).
+
+## A session that could not leave in 2 s
+
+`TestAStreamFollowsARotation` failed once in CI, while five other test runs shared the disk. The session's deletion of its task had been sent, and got neither an answer nor an error within the 2 s that `Agent.Close` waits.
+The tests beside it took two to three times as long as in the run before. A race with the reloading of keys was suspected, but 50 runs passed on busy cores with their stores in a tmpfs.
+So a commit that the disk held up is the likely cause. That is not proved, and neither the test nor the 2 s was changed.
