@@ -25,14 +25,34 @@ The scripts are in `tests/faults/testdata`. The machine was loaded throughout, s
 | The second fixes to pods | d6fcbea4 | 8, of which 5 are regressions | HTTP and sidecars' probes through a long freeze |
 | The mends of the store | 61533950 | 8, of which 5 are regressions | |
 | The mends of moves | a0d41f3c | 8, of which 5 are regressions | 13 uses of SQLite through three moves each; most faults in Podman's cold moves |
+| A record of requests, and upgrades from 0.4 and 0.5 under load | a7fe5260 | 7, of which 1 loses data | 30,000 requests and 1,600 moves under faults; 32,000 writes of SQLite, redis and Node through an upgrade |
+| Real servers, containers and pods | a7fe5260 | 5, of which 1 loses data | etcd, nginx, MySQL and MongoDB live, and PostgreSQL cold; old SQLite; 61 killed dumps; a custom mover |
+| The operator's procedures | a7fe5260 | 10, of which 3 are holes | About 100 steps of upgrades, going back, restores and keys |
+| The third fixes to files, and the watch of links | fd02ba38 | 7, of which 3 are regressions and 1 loses data | Over 40 moves and aborts of busy volumes; 15 power cuts |
+| The third fixes to the store | 4eb8eeb6 | 12, of which 5 are regressions and 1 loses data | Earlier stores open; mixed fleets through restores and 18 replacements of keys |
+| The first move of a program of 0.5, and `perch exec` | 81b96c4b | 16, of which 3 are regressions and 6 lose data | 70 first moves of a busy SQLite |
+| The third fixes to a process's state and TCP | 81b96c4b | 7, of which 4 are in the new code | 2.1 GiB of lossy uploads through 114 moves |
+| The third fixes to runtimes and tmpfs | 81b96c4b | 7, of which 4 are regressions, one with a loss | Cold moves through a killed agent, shim, containerd or conmon |
+| The third fixes to pods | 4eb8eeb6 | Only read; nothing was run | |
 
 **Every group of fixes broke something that its own tests passed.** Most regressions were refusals of something ordinary. The scripts of the old bugs could not show those, since they accept a refusal.
 
-**Not yet tested independently:** the last mends of the store, containerd and pods; old SQLite, and the check of goroutines; the locks of a program of 0.5; a killed dump; custom movers; going back after an upgrade's finish.
-The record has not been checked against most promises of monitoring, the command line, runtimes and Kubernetes, nor through an upgrade from 0.4.
+**Not yet tested independently:** the third fixes to pods; all the mends that followed the last six rows; a gateway's handshakes; the death of a custom mover.
+The record has not been checked against the promises of Kubernetes, most of those of operations and runtimes, or through plain gRPC and JSON clients.
+
+**Leads from reading the fixes to pods,** none of them run:
+
+- Both DaemonSets roll at once in an upgrade, and 0.5's `perch-services` passes no probe, so a tight liveness probe may kill a pod.
+- A pod that was unready as its twin was made, and recovers in the copy, may drop out of its Service.
+- One exec command for both liveness and readiness may start an unready pod's twin ready.
+- Startup probes are not excused while the agent is away, and an unready pod may then turn ready.
+- An exec probe that leaves a child may hold up the others for 30 s.
+- `heirs` does not check who removed an owner.
 
 **Changed tests.** The testers read each test that the first fixes had changed. Three were weaker while they could not move [an open SQLite database](bugs/sqlite-does-not-know-its-copy.md), and now do so again.
 `TestRouteToOutsideIsAddedLateAndYieldsToAnother` has a narrower trigger, and the set-up of `preempted-twin-kills-its-pod` checks a little less. Three narrowed tests of borrowed files got their cases back.
 A second reader then checked the tests that the mends had changed. Three had lost a check, which each has again: a finished job's deletion, an unprobed twin's readiness, and neighbours with no volume.
 `killed-dump-kills-the-task` would have taken a move's timeout for its kill, and no longer does.
 Of the tests that the second fixes changed, the testers found four weaker: two of abusive clients, `checkpoint-delivers-a-message-again` and `dry-run-misses-deleted-files`.
+Of those that the third fixes changed, three scripts of files had lost their point, and have the tester's corrections. `TestListingAndLimits` lists a large rack again.
+Three are still looser: no test bounds the time to fence a host past 8 revocations, the simulated operator always keeps the peerings, and no simulated host is fenced after a registration has displaced it.
