@@ -49,9 +49,11 @@ bugs:
   - name: first-move-from-0-5-has-some-of-its-losses
     kind: lost data
     text: >-
-      The first move of a program that 0.5 started keeps a few of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
-      Any can take another's file whose name the program once used, and drops `__pycache__` and some reserved room. A move back can overwrite a host's file that it only read. Start such a program again with 0.6.
-    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop]
+      The first move of a program that 0.5 started keeps some of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
+      Any can take another's file whose name the program once used, and drops `__pycache__`, an empty sticky directory in `/run` and some reserved room. A move back can overwrite a host's file that it only read.
+      A live one can lose unmapped shared memory, hang at an exec, or kill the program if CRIU is killed. A JVM can no longer kill its child, and two on one host keep each other from moving.
+      Towards a host of 0.5, a database that is opened during the move can lose commits. Start such a program again with 0.6.
+    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop, program-of-0-5-drops-a-sticky-directory-in-run, program-of-0-5-loses-unmapped-shared-memory, program-of-0-5-hangs-at-an-exec, program-of-0-5-dies-with-a-killed-dump, jvm-of-0-5-cannot-kill-its-child, jvm-of-0-5-is-pinned-by-a-second]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -94,10 +96,11 @@ bugs:
     text: >-
       A moved file has a new time of birth, which a running program may take for another file. A JVM with an open Lucene index is therefore refused a live move. Move such tasks cold.
     scripts: [move-closes-a-lucene-index]
-  - name: unix-connection-loses-its-listeners-name # narrower; its script now holds
+  - name: unix-connection-loses-its-listeners-name
     kind: wrong answer
     text: >-
-      After a live move, an accepted Unix connection has an empty or abstract name if its client or listener has closed, or the listener has `O_ASYNC`, a waiting client, or a file that the client cannot reach. Its data flows as before.
+      After a live move, `getsockname` and `getpeername` give an empty or abstract name, and not the listener's, for a Unix connection that was accepted before it. Its data flows as before.
+    scripts: [move-renames-a-unix-connection]
     tests:
       - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
   - name: move-to-a-host-of-0-5-drops-small-state
@@ -376,6 +379,26 @@ bugs:
     text: >-
       If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
     scripts: [tcp-sleeps-after-a-long-freeze]
+  - name: watcher-of-0-5-no-longer-moves-cold
+    kind: other promise
+    text: >-
+      A program that 0.5 started, and that watches its files for reads, cannot move even cold, so a drain waits for it. Start it again with 0.6.
+    scripts: [watcher-of-0-5-no-longer-moves-cold]
+  - name: dry-run-misses-a-database-that-0-5-has-split
+    kind: other promise
+    text: >-
+      If 0.5 moved a program with an open SQLite database, and it has since opened a second connection, a dry run calls it live, but each live move freezes it and aborts. Move it cold.
+    scripts: [dry-run-misses-a-database-that-0-5-has-split]
+  - name: exec-doubles-an-interrupt
+    kind: other promise
+    text: >-
+      The command of `perch exec` gets each Ctrl-C twice, so a tool may skip its clean end. Stop it with `kill -INT` instead.
+    scripts: [exec-doubles-an-interrupt]
+  - name: stopped-agent-cuts-off-a-stopping-container
+    kind: other promise
+    text: >-
+      An agent that gets SIGTERM while a cold move is stopping a container exits only when that has ended, and the container has no network meanwhile. Let cold moves end before you restart an agent.
+    scripts: [stopped-agent-cuts-off-a-stopping-container]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
