@@ -52,7 +52,7 @@ func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
 }
 
 func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
-	newKeeper(t, "closed_listener").expectLost("unix-connection-loses-its-listeners-name")
+	newKeeper(t, "accepted_name").expectLost("unix-connection-loses-its-listeners-name")
 }
 
 func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {

@@ -43,7 +43,7 @@ func TestStateIsCarried(t *testing.T) {
 		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
 		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
-		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring accepted_name`) {
+		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {
@@ -70,7 +70,7 @@ func TestFilesThatCRIUMakesAnewAreAsTheyWere(t *testing.T) {
 }
 
 func TestWhatAMoveHasReplacedMovesAgain(t *testing.T) {
-	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring", "accepted_path", "served_and_waiting"} {
+	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {

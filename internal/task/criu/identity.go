@@ -2,7 +2,6 @@ package criu
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"os"
 
@@ -103,8 +102,8 @@ func (i identity) improvesOn(other identity, ids map[int]int) (bool, error) {
 type actor interface {
 	pair(kind int, made *[2]int) error
 	listen(fd, backlog int) error
-	// connect takes a listener's file, whose path may lead elsewhere by now, or else its abstract name.
-	connect(fd int, file *os.File, name string) error
+	// connect takes an abstract name.
+	connect(fd int, name string) error
 }
 
 // act lends f its stopped process or, failing that, a thread with its credentials in a socket's namespace.
@@ -159,10 +158,7 @@ func (ownActor) pair(kind int, made *[2]int) error {
 
 func (ownActor) listen(fd, backlog int) error { return unix.Listen(fd, backlog) }
 
-func (ownActor) connect(fd int, file *os.File, name string) error {
-	if file != nil {
-		name = ownLink(file)
-	}
+func (ownActor) connect(fd int, name string) error {
 	return unix.Connect(fd, &unix.SockaddrUnix{Name: name})
 }
 
@@ -196,19 +192,12 @@ func (g guestActor) listen(fd, backlog int) error {
 	})
 }
 
-func (g guestActor) connect(fd int, file *os.File, name string) error {
-	if file == nil {
-		return g.connectTo(fd, "\x00"+name[1:])
-	}
-	return lend(g, int(file.Fd()), func(lent uint64) error { return g.connectTo(fd, fmt.Sprint("/proc/self/fd/", lent)) })
-}
-
-func (g guestActor) connectTo(fd int, name string) error {
+func (g guestActor) connect(fd int, name string) error {
 	to := struct {
 		Family uint16
 		Name   [108]byte
 	}{Family: unix.AF_UNIX}
-	copy(to.Name[:], name)
+	copy(to.Name[1:], name[1:])
 	return lend(g, fd, func(theirs uint64) error {
 		_, err := g.CallWith(&to, unix.SYS_CONNECT, theirs, trace.Data, uint64(2+len(name)))
 		return err

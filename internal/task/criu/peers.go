@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"unsafe"
@@ -21,8 +22,7 @@ type unixPeer struct {
 	Process, FD int
 	Peer        identity
 	// Named tells the end of a connection that was accepted.
-	Named bool   `json:",omitempty"`
-	Name  []byte `json:",omitempty"`
+	Named bool `json:",omitempty"`
 
 	foreign bool // it was accepted from another user than its own or root
 }
@@ -75,10 +75,9 @@ func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
 			var own unix.Stat_t
 			err := unix.Fstat(fd, &own)
 			_, unconnected := unix.Getpeername(fd)
-			name := unixName(unix.Getsockname(fd))
-			named := name != ""
+			named := unixName(unix.Getsockname(fd)) != ""
 			foreign := peer.User != 0 && peer.User != own.Uid && unconnected == nil && named
-			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, named, []byte(name), foreign}), true; err != nil || own.Uid == 0 {
+			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, named, foreign}), true; err != nil || own.Uid == 0 {
 				return os.NewSyscallError("fstat", err)
 			}
 			return checkAccepted(subject{d, view, nil}, fd)
@@ -108,9 +107,6 @@ type unixEnd struct {
 	// wants is whom it named at the source.
 	has, wants identity
 	wasNamed   bool
-	oldName    string
-	// listener has that name now, and can give it to a new connection. It may be nil.
-	listener *unixEnd
 }
 
 func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
@@ -128,13 +124,10 @@ func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
 		e.UnixState, err = view.of(e.pid).File(e.number).Unix()
 		return cmp.Or(view.err, err)
 	}
-	if err := findListeners(ends, look); err != nil {
-		return err
-	}
 	for _, e := range ends {
 		if improves, err := e.wants.improvesOn(e.has, ids); err != nil {
 			return err
-		} else if !improves && e.listener == nil {
+		} else if !improves {
 			continue
 		} else if err := look(e); err != nil {
 			return err
@@ -145,7 +138,7 @@ func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
 			continue
 		}
 		pair := unixPair{e}
-		if other := ends[socketName(e.Peer)]; other != nil {
+		if other := ends[fmt.Sprintf("socket:[%d]", e.Peer)]; other != nil {
 			pair, err = append(pair, other), cmp.Or(err, look(other))
 			delete(ends, other.name)
 		}
@@ -178,7 +171,6 @@ func findEnds(tree Tree, ids map[int]int, all []unixPeer) (map[string]*unixEnd, 
 		name, unread := nameOf(descriptor{pid: ids[p.Process], number: p.FD}.link())
 		if err = cmp.Or(err, unread); found[name] != nil { // or it is a datagram socket that has lost its other end
 			told[name], found[name].wants, found[name].wasNamed = found[name], p.Peer, p.Named
-			found[name].oldName = string(p.Name)
 		}
 	}
 	return told, err
@@ -215,7 +207,7 @@ func (p unixPair) checkReplaceable() (err error) {
 }
 
 func (p unixPair) remake(ids map[int]int) error {
-	if p[0].wasNamed && p[len(p)-1].listener == nil { // since connect takes the first for the client's
+	if p[0].wasNamed { // since connect takes the first for the client's
 		slices.Reverse(p)
 	}
 	made := [2]int{-1, -1}
@@ -254,11 +246,6 @@ func (p unixPair) connect(ids map[int]int, old int, made *[2]int) error {
 		return os.NewSyscallError("getsockopt", err)
 	}
 	server, client := p[0].wants, p[len(p)-1].wants
-	if l := p[len(p)-1].listener; l != nil {
-		if err := l.admit(ids, server, client, kind, made); err != nil || made[1] >= 0 {
-			return err
-		}
-	}
 	if server.Process == client.Process && server.isUserOf(client) {
 		return server.act(ids, old, func(a actor) error { return a.pair(kind, made) })
 	}
@@ -275,7 +262,7 @@ func (p unixPair) connect(ids map[int]int, old int, made *[2]int) error {
 	// It has room for one connection, so no stranger's can be taken for ours.
 	if err := server.act(ids, old, func(a actor) error { return a.listen(listener, 0) }); err != nil {
 		return err
-	} else if err := client.act(ids, old, func(a actor) error { return a.connect(made[0], nil, unixName(unix.Getsockname(listener))) }); err != nil {
+	} else if err := client.act(ids, old, func(a actor) error { return a.connect(made[0], unixName(unix.Getsockname(listener))) }); err != nil {
 		return err
 	}
 	made[1], _, err = unix.Accept4(listener, unix.SOCK_CLOEXEC)

@@ -682,30 +682,6 @@ static int ring_with_eventfd(void) { // as this is
 	return stays(!syscall(SYS_io_uring_register, r.fd, IORING_REGISTER_EVENTFD, &(int){eventfd(0, 0)}, 1));
 }
 
-static int has_name(int fd, struct sockaddr_un at) {
-	struct sockaddr_un has = {0};
-	return !getsockname(fd, (void *)&has, &(socklen_t){sizeof has}) && !memcmp(&has, &at, sizeof at);
-}
-
-static int served_at(struct sockaddr_un at, int waiting, int closes) {
-	int listener = socket(AF_UNIX, SOCK_STREAM, 0), fds[4];
-	char got;
-	for (int i = 0; i < 4; i++) fds[i] = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0);
-	if (bind(listener, (void *)&at, sizeof at) || listen(listener, 5) || connect(*fds, (void *)&at, sizeof at) || send(*fds, "a", 1, 0) < 0) abort();
-	int served = accept(listener, 0, 0);
-	if (waiting && connect(fds[1], (void *)&at, sizeof at) || closes && close(listener)) abort();
-	await_move();
-	if (recv(served, &got, 1, 0) < 1 || got != 'a') return 0;
-	if (waiting) return send(fds[1], "b", 1, 0) > 0 && recv(accept(listener, 0, 0), &got, 1, 0) > 0 && got == 'b';
-	return has_name(served, at) && (closes || !connect(fds[2], (void *)&at, sizeof at) && !connect(fds[3], (void *)&at, sizeof at));
-}
-
-static int accepted_path(void) { return served_at((struct sockaddr_un){AF_UNIX, "/run/server"}, 0, 0); }
-
-static int served_and_waiting(void) { return served_at((struct sockaddr_un){AF_UNIX, "/run/server"}, 1, 0); }
-
-static int closed_listener(void) { return served_at((struct sockaddr_un){AF_UNIX, "\0server"}, 0, 1); }
-
 // The rest cannot be carried.
 
 static int mapping_keeps_lock(void) {
@@ -824,9 +800,6 @@ int main(int count, char **words) {
 	HABIT(old_ring);
 	HABIT(busy_ring);
 	HABIT(ring_with_eventfd);
-	HABIT(accepted_path);
-	HABIT(served_and_waiting);
-	HABIT(closed_listener);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
