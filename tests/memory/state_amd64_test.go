@@ -6,6 +6,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"perch.example/perch/mover"
 )
 
 // awaitName waits until testdata/keeper.c has given itself one of some names, and returns that.
@@ -77,6 +79,17 @@ func TestWhatAMoveHasReplacedMovesAgain(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.expectKept()
+		})
+	}
+}
+
+func TestARingThatCannotMoveIsFoundBeforeTheFreeze(t *testing.T) {
+	for habit, reason := range map[string]string{"ring_with_worker": "thread in the kernel", "ring_under_limit": "address space"} {
+		t.Run(habit, func(t *testing.T) {
+			report, err := mover.Check(t.Context(), newKeeper(t, habit).Mover, task)
+			if err != nil || len(report.Obstacles) != 1 || !strings.Contains(report.Obstacles[0].Reason, reason) {
+				t.Fatal("the check gave", report.Obstacles, err)
+			}
 		})
 	}
 }

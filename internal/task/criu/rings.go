@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/criu/precopy"
@@ -22,6 +23,8 @@ const (
 	ringName = "anon_inode:[io_uring]"
 	// mostRequests can be repeated by the target in about half a second.
 	mostRequests = 1 << 22
+	// mapWindow is DEFAULT_MAP_WINDOW, below which Linux chooses addresses.
+	mapWindow = 1<<47 - 4<<10
 )
 
 // A ring is an idle io_uring with one descriptor.
@@ -44,13 +47,42 @@ var errRing = mover.Obstacle{
 
 // checkRings looks at a running tree for what lasts.
 func checkRings(tree Tree) error {
-	view := &hiddenView{tree: tree}
+	view, seen := &hiddenView{tree: tree}, map[int]bool{}
 	return eachDescriptor(tree, func(d descriptor) (err error) {
 		if d.name == ringName {
 			_, err = readRing(subject{d, view, nil}, false)
+			if !seen[d.pid] {
+				seen[d.pid], err = true, cmp.Or(err, checkNoRingWorker(d.pid), checkNoAddressLimit(d.pid))
+			}
 		}
 		return err
 	})
+}
+
+// checkNoRingWorker fails for a thread of the kernel's, which could not run CRIU's code.
+func checkNoRingWorker(pid int) error {
+	tids, err := threadsOf(pid)
+	for _, tid := range tids {
+		if s, err := readStatus(tid); err != nil {
+			return err
+		} else if strings.HasPrefix(s.name, "iou-") {
+			return mover.Obstacle{Reason: "an io_uring has a thread in the kernel", Remedy: "restart it, or move it cold"}
+		}
+	}
+	return err
+}
+
+// checkNoAddressLimit fails unless mapRings may reserve all free room.
+func checkNoAddressLimit(pid int) error {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return err
+	}
+	limits, err := process.Limits()
+	if err == nil && limits.AddressSpace < mapWindow {
+		return mover.Obstacle{Reason: "an io_uring cannot be restored under a limit on the address space", Remedy: "lift that limit, or move it cold"}
+	}
+	return err
 }
 
 // checkStoppedRings also finds what passes, such as a child that has one until its exec.
@@ -76,7 +108,7 @@ func readRings(root, pid int) (all []ring, _ error) {
 	s, unread := readStatus(pid)
 	descriptors, unlisted := listDescriptors(pid, s)
 	maps, err := readProc(procPath(pid, "maps"))
-	if err := cmp.Or(unread, unlisted, err, checkRingThreads(pid, view)); err != nil {
+	if err := cmp.Or(unread, unlisted, err, checkNoRingWorker(pid), checkNoRegisteredRing(pid, view)); err != nil {
 		return nil, err
 	}
 	areas := bytes.Count(maps, []byte(ringName))
@@ -96,14 +128,13 @@ func readRings(root, pid int) (all []ring, _ error) {
 	return all, nil
 }
 
-func checkRingThreads(pid int, view *hiddenView) error {
+func checkNoRegisteredRing(pid int, view *hiddenView) error {
 	tids, err := threadsOf(pid)
 	for _, tid := range tids {
-		s, unread := readStatus(tid)
 		registered, err := view.of(tid).HasRegisteredRing()
-		if err := cmp.Or(unread, view.err, err); err != nil {
+		if err := cmp.Or(view.err, err); err != nil {
 			return err
-		} else if registered || strings.HasPrefix(s.name, "iou-") { // a thread of the kernel's, which could not run CRIU's code
+		} else if registered {
 			return errRing
 		}
 	}

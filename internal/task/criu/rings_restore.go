@@ -117,12 +117,12 @@ func mapRings(g trace.Guest, pid int, all []ring) (err error) {
 
 // freeRoom returns all in which Linux might place a process's next mapping.
 func freeRoom(pid int) (gaps []precopy.Span, _ error) {
-	const page, top = 4 << 10, 1<<47 - 4<<10 // DEFAULT_MAP_WINDOW
+	const page = 4 << 10
 	lowest, unread := readNumber("/proc/sys/vm/mmap_min_addr")
 	maps, err := readProc(procPath(pid, "maps"))
 	end := max(page, (uint64(lowest)+page-1)/page*page)
 	upTo := func(start uint64) {
-		if start = min(start, top); start > end {
+		if start = min(start, mapWindow); start > end {
 			gaps = append(gaps, precopy.Span{Start: end, End: start})
 		}
 	}
@@ -131,7 +131,7 @@ func freeRoom(pid int) (gaps []precopy.Span, _ error) {
 		upTo(at.Start)
 		end = max(end, at.End)
 	}
-	upTo(top)
+	upTo(mapWindow)
 	return gaps, cmp.Or(unread, err)
 }
 

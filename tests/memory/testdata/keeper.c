@@ -26,6 +26,7 @@
 #include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -684,6 +685,14 @@ static int ring_with_eventfd(void) { // as this is
 
 // The rest cannot be carried.
 
+static int ring_with_worker(void) {
+	struct ring r = new_ring();
+	struct pollfd ended = {r.fd, POLLIN};
+	return stays(r.fd >= 0 && (queue(r, (struct io_uring_sqe){IORING_OP_NOP, IOSQE_ASYNC}), submit(r)) == 1 && poll(&ended, 1, -1));
+}
+
+static int ring_under_limit(void) { return stays(new_ring().fd >= 0 && !setrlimit(RLIMIT_AS, &(struct rlimit){1L << 36, RLIM_INFINITY})); }
+
 static int mapping_keeps_lock(void) {
 	int fd = new_file();
 	return stays(!flock(fd, LOCK_EX) && mmap(0, 4096, RW, MAP_PRIVATE, fd, 0) && !close(fd));
@@ -800,6 +809,8 @@ int main(int count, char **words) {
 	HABIT(old_ring);
 	HABIT(busy_ring);
 	HABIT(ring_with_eventfd);
+	HABIT(ring_with_worker);
+	HABIT(ring_under_limit);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
