@@ -374,11 +374,6 @@ bugs:
     text: >-
       After a live move, the file of a bound Unix socket has the time of the move as its modification time.
     scripts: [move-changes-the-time-of-a-listeners-file]
-  - name: tcp-sleeps-after-a-long-freeze
-    kind: other promise
-    text: >-
-      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
-    scripts: [tcp-sleeps-after-a-long-freeze]
   - name: watcher-of-0-5-no-longer-moves-cold
     kind: other promise
     text: >-
@@ -399,6 +394,36 @@ bugs:
     text: >-
       An agent that gets SIGTERM while a cold move is stopping a container exits only when that has ended, and the container has no network meanwhile. Let cold moves end before you restart an agent.
     scripts: [stopped-agent-cuts-off-a-stopping-container]
+  - name: tcp-sleeps-after-a-long-freeze
+    kind: other promise
+    text: >-
+      If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
+    scripts: [tcp-sleeps-after-a-long-freeze]
+  - name: many-unix-connections-lengthen-the-freeze
+    kind: other promise
+    text: >-
+      Each accepted Unix connection between two processes of a task adds about 15 ms to its freeze. With some 2,000, the task is frozen for 30 s and the move aborts. Move such a task cold.
+    scripts: [many-unix-connections-lengthen-the-freeze]
+  - name: lsof-makes-a-busy-node-unmovable
+    kind: other promise
+    text: >-
+      Running `lsof` on a busy current Node can give its io_uring a lasting worker thread. It is then refused a live move. Restart it, or move it cold.
+    scripts: [lsof-makes-a-busy-node-unmovable]
+  - name: node-aborts-where-the-stack-has-no-limit
+    kind: other promise
+    text: >-
+      If agents run under `ulimit -s unlimited`, live moves of a current Node abort at random with "cannot allocate memory". The task runs on. Give the agents a finite limit.
+    scripts: [node-aborts-where-the-stack-has-no-limit]
+  - name: agents-restart-leaves-a-link-watcher-unmovable
+    kind: other promise
+    text: >-
+      An agent's restart leaves a message in a task's netlink socket that hears of links. Until the task reads it, its live moves abort, though a dry run says live. Move it cold.
+    scripts: [agents-restart-leaves-a-link-watcher-unmovable]
+  - name: server-out-of-descriptors-never-moves
+    kind: other promise
+    text: >-
+      Live moves abort for a process that has reached or nearly reached its soft limit of descriptors, though a dry run says live. Raise the limit with `prlimit`, so that 4 are free.
+    scripts: [server-out-of-descriptors-never-moves]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
