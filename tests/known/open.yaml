@@ -59,7 +59,7 @@ bugs:
     text: >-
       A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
-  - name: move-changes-the-start-time-of-a-process # new text
+  - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
       After a live move a process's CPU time starts from zero, and its start time in `/proc/PID/stat` is that of the restore, so a lock or a handle that names a process by id and start time looks stale. A JVM with a child is therefore refused. Linux [can set neither](journal/bugs/move-still-disturbs-a-program.md).
@@ -338,7 +338,7 @@ bugs:
     text: >-
       A drained host whose agent is scraped but not ready, as after a reboot while it is cut off, raises `PerchHostsDown`. Stop its agent for the maintenance.
     scripts: [unready-host-at-rest-raises-an-alert]
-  - name: node-that-has-served-millions-never-moves-live # replaces current-node-never-moves-live
+  - name: node-that-has-served-millions-never-moves-live
     kind: other promise
     text: >-
       A current Node is refused a live move once its io_uring has made over 4,194,304 changes to its epoll set, or has a worker thread in the kernel. Restart it, or forbid `io_uring_setup` with seccomp.
