@@ -25,9 +25,9 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/agent/handoff/conduit"
+	"perch.example/perch/internal/gotask/guest"
 	"perch.example/perch/internal/node/keyfetch"
 	"perch.example/perch/internal/node/loop"
-	"perch.example/perch/internal/task/guest"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )

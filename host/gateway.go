@@ -15,9 +15,9 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/ipv4"
-	"perch.example/perch/internal/task/netguest"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/ipv4"
+	"perch.example/perch/internal/net/netguest"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/wire"
 )
 

@@ -1,8 +1,8 @@
 package host
 
 import (
-	"perch.example/perch/internal/task/guest"
-	"perch.example/perch/internal/task/stream"
+	"perch.example/perch/internal/gotask/guest"
+	"perch.example/perch/internal/gotask/stream"
 )
 
 // A Kind makes the tasks of one type, with two functions:

@@ -27,7 +27,7 @@ The kernel does not report their windows, so they are marked liberal.
 
 **That a task only adds.** The first version sent the routes that it did not recognize. So a task that had deleted its default route got it back. Now every live move sends them all, and the target makes its own match.
 
-**That only peers' packets meet the firewall.** Perch learns a socket's sequence numbers by giving it a stray SYN-ACK ([tcpstate](../internal/task/tcpstate)). The tracker calls that invalid, and a move with a
+**That only peers' packets meet the firewall.** Perch learns a socket's sequence numbers by giving it a stray SYN-ACK ([tcpstate](../internal/net/tcpstate)). The tracker calls that invalid, and a move with a
 closed connection aborted. Three ways round it:
 
 | Option | Verdict |

@@ -26,7 +26,7 @@ These were first tried in a prototype with no agents, on a redis under 20,000 wr
 
 ## The design
 
-`internal/task/criu/precopy` tracks, sends and stages. `rounds.go` and `pace.go` beside it decide when to stop, `memory.go` hides memory from the dump, and `staged.go` gives it back.
+`internal/move/part/precopy` tracks, sends and stages. `rounds.go` and `pace.go` beside it decide when to stop, `memory.go` hides memory from the dump, and `staged.go` gives it back.
 
 - **Hiding.** The prototype showed CRIU an empty `pagemap`, and so had to write stacks and files' pages into the images itself. Here a copy of `smaps` calls the staged areas droppable, which CRIU skips,
   and all else is dumped as before. A BPF iterator gives the areas' true flags at the freeze, where the prototype's were stale.

@@ -70,7 +70,7 @@ the sender's `sendmmsg`. The protocol alone moves 2 GB/s. UDP segmentation offlo
 
 ## What a stream costs, measured once
 
-From `go test -p 1 -run '^$' -bench . ./internal/task/stream ./internal/task/guest ./host`, on a shared 32-core Intel Xeon
+From `go test -p 1 -run '^$' -bench . ./internal/gotask/stream ./internal/gotask/guest ./host`, on a shared 32-core Intel Xeon
 virtual machine with Linux 7.3.
 
 | Measure | |

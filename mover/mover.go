@@ -25,7 +25,7 @@ import (
 	"os"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // ErrUntouched, wrapped in the error of a Checkpoint, says that the task was refused before anything had stopped it.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/records"
 )
 

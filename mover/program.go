@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // ordinary starts a program without the agent's protection from the OOM killer. Only the new process can give

@@ -6,8 +6,8 @@ import (
 
 	"perch.example/perch/harness/bench"
 	"perch.example/perch/internal/cli"
-	"perch.example/perch/internal/task/cni"
-	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/internal/net/cni"
+	"perch.example/perch/internal/runtime/wrapper"
 )
 
 func main() {

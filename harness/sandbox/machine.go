@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/runtime/runc"
 )
 
 // NamespaceDir is for a machine's agents.

@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/gotask/guest"
+	"perch.example/perch/internal/gotask/stream"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/guest"
-	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
 )
 

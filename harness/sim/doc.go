@@ -23,7 +23,7 @@
 //     TestLookupNamesTheOpenMoveOfASourceThatReachesNoRouter, TestSourceThatHasReleasedPassesALeadsTwinOn,
 //     TestOldHostThatCannotHearIsFoundSilentThoughItKeepsSending,
 //     TestSourceThatCannotReachTheTargetNamesItToTheSender, TestStrandedRouterDoesNotOnlyRelayIntoABlackHole.
-//   - internal/task/stream: TestMessagesArriveOnceAndInOrder, TestCheckpointAtEveryPoint, TestRestartedPeer.
+//   - internal/gotask/stream: TestMessagesArriveOnceAndInOrder, TestCheckpointAtEveryPoint, TestRestartedPeer.
 //   - "perch bench": lost, duplicated, reordered, late_resume, stalled; scenarios/routers-cut.yaml.
 //
 // Promise 2. Traffic never reaches another task:

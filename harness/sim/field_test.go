@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/gotask/stream"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
 )
 

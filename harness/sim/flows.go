@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/stream"
+	"perch.example/perch/internal/gotask/stream"
 )
 
 const (

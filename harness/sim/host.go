@@ -8,8 +8,8 @@ import (
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/agent/cache"
 	"perch.example/perch/internal/agent/path"
+	"perch.example/perch/internal/gotask/guest"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/guest"
 	"perch.example/perch/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/gotask/stream"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/stream"
 )
 
 // The rule Acknowledged judges these runs.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/gotask/stream"
 	"perch.example/perch/internal/mapping/feed"
-	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/task/guest"
+	"perch.example/perch/internal/gotask/guest"
 	"perch.example/perch/internal/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/guest"
-	"perch.example/perch/internal/task/stream"
+	"perch.example/perch/internal/gotask/guest"
+	"perch.example/perch/internal/gotask/stream"
 )
 
 const kindName = "sim"

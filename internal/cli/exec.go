@@ -19,9 +19,9 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/internal/task/records"
-	"perch.example/perch/internal/task/supervisor"
 )
 
 func (a *app) execCommand() *cobra.Command {

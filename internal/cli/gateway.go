@@ -16,10 +16,10 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/host"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/node/heap"
 	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/wire"
 )
 

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"perch.example/perch/host"
-	"perch.example/perch/internal/task/criu"
-	"perch.example/perch/internal/task/engine"
-	"perch.example/perch/internal/task/netguest"
+	"perch.example/perch/internal/move/criu"
+	"perch.example/perch/internal/net/netguest"
+	"perch.example/perch/internal/runtime/engine"
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/internal/task/records"
-	"perch.example/perch/internal/task/runc"
-	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
 

@@ -17,11 +17,11 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
-	"perch.example/perch/internal/task/files"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/move/part/files"
+	"perch.example/perch/internal/net/netns"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
-	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
 

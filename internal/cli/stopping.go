@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/supervisor"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/mover"
 )
 

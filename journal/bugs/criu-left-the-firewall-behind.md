@@ -9,7 +9,7 @@
 **Fix.** Before the freeze, the supervisor refuses a namespace with a firewall, or with routes, routing rules, addresses, queueing disciplines, IPsec policies or a program's interfaces that the target would lack.
 Sysctls that differ from a new namespace's travel in the preface. It looks again after the dump, while the target restores.
 
-**Tests.** `internal/task/criu/network_test.go`, `TestCRIURefusesAFirewallOrASharedLock` and `TestCRIUCarriesWhatItsImagesOmit`.
+**Tests.** `internal/move/criu/network_test.go`, `TestCRIURefusesAFirewallOrASharedLock` and `TestCRIUCarriesWhatItsImagesOmit`.
 
 **Cost.** Such a task cannot move. A supervisor makes one spare namespace at its first move, to learn the usual settings. Perch now depends on `github.com/google/nftables`.
 With all the checks that came with this one, the median of ten whole moves of a small Python server went from 197, 195 and 191 ms to 230, 265 and 291 ms, timed alternately on a busy machine. The freeze was not timed apart.

@@ -10,7 +10,7 @@
 **Fix.** While the processes are held, the supervisor borrows each socket with `pidfd_getfd`. It finds an error with `poll`, which does not clear it, and a mark by counting again with `SO_OOBINLINE`.
 Either aborts the move until the program has read that far. The options and the list of stopped processes travel with the images.
 
-**Tests.** `internal/task/criu/descriptors_test.go`, `TestUrgentDataIsNotCutOut` and `TestCRIUCarriesWhatItsImagesOmit`.
+**Tests.** `internal/move/criu/descriptors_test.go`, `TestUrgentDataIsNotCutOut` and `TestCRIUCarriesWhatItsImagesOmit`.
 
 **Cost.** About fifteen system calls for each socket, in the freeze. A program that leaves a reset connection idle in a pool cannot move until it uses or closes it.
 

@@ -67,7 +67,7 @@ against 1.0, 0.2 and 0.5 s without. All six held, and the paced drains were no s
 On four cores `rack-crash` loses nothing and recovers, but its drain commits only 100 to 200 of 3,000 moves in the 20 s allowed. The store and routers share those cores equally with 450 runnable threads, and get about 2% of one each.
 They keep electing and catching up. The script still fails for that, and because it counts a late resumption against a run that is four times overloaded.
 
-**Tests.** `overload_test.go` in `internal/task/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
+**Tests.** `overload_test.go` in `internal/gotask/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
 The second copy's rule and the transfers' have no exact test.
 
 **Cost.** On a starved host, and for 4 s after, a fault is got round more slowly. Behind a long queue, a stream that has lost several packets may wait up to 16 s for its next try.

@@ -7,7 +7,7 @@
 **Cause.** Every unanswered opening repeated its hello once a second, so the work grew with the number left open, to 131,072 a second for each task. Each hello crossed a router, and drew an answer. A task's tick fired all of its
 streams' due timers before the lane read its socket again. The task's own timers already took turns, but its streams' did not.
 
-**Fix** (`internal/task/stream/share.go`). A tick fires 256 stream timers at most, and a task with more goes behind its lane's other work. Unanswered hellos wait in a heap of their own, oldest first, for a budget of 500 a second.
+**Fix** (`internal/gotask/stream/share.go`). A tick fires 256 stream timers at most, and a task with more goes behind its lane's other work. Unanswered hellos wait in a heap of their own, oldest first, for a budget of 500 a second.
 Each answer pays for two more, so 10,000 openings to a peer that was cut off all open within a second of its return. Time spent waiting for the budget counts as silence, so an opening still times out after about 15 minutes.
 
 **Tests.** `share_test.go`. Without the fix, 110,000 hellos were repeated in 10 s, and one tick resent 2,000 segments. The script `scanner-deafens-its-host` now exits 0: its longest stall was 88 ms, 48 of 48 moves

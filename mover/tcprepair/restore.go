@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/segment"
+	"perch.example/perch/internal/net/segment"
 )
 
 // Restore makes the connection in the calling thread's namespace, without a handshake, and returns a working,

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/runtime/runc"
 )
 
 // runcRun starts the container "web" with no engine, from a bundle that both machines share.

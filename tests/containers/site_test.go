@@ -21,7 +21,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/tests/internal/binary"

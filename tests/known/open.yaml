@@ -35,7 +35,7 @@ bugs:
     text: >-
       A move is not refused for a process of the host that opens a task's file during the freeze or, if the task has it open for writing too, in the seconds before. On the source, its later writes reach only the stale copy. Stop such jobs first.
     tests:
-      - {package: internal/task/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
+      - {package: internal/move/part/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
   - name: stopped-agent-and-services-fail-a-liveness-probe
     kind: lost data
     text: >-
@@ -138,8 +138,8 @@ bugs:
     text: >-
       If CRIU is killed in a dump, and the task is also sent `SIGCONT` or handles all three stop signals, a sleep can end early and a socket call can fail. With `SIGCONT`, a process of several threads can die, and so, even without it, can one whose seccomp filter kills for one of CRIU's calls.
     tests:
-      - {package: internal/task/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
-      - {package: internal/task/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
+      - {package: internal/move/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
+      - {package: internal/move/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -213,7 +213,7 @@ bugs:
     text: >-
       Under cgroup v2, seven threads of Perch's count against a moved Podman container's `--pids-limit`. Raise the limit by that many.
     tests:
-      - {package: internal/task/wrapper, name: TestAStandInStaysOutOfTheLimitOnProcesses}
+      - {package: internal/runtime/wrapper, name: TestAStandInStaysOutOfTheLimitOnProcesses}
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-

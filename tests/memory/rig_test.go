@@ -26,7 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/mover"
 )
 

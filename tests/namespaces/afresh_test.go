@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/tests/internal/binary"
 )
 

@@ -20,7 +20,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/move/criu"
 )
 
 // A criuSite has the CRIU mover on every host, and its machines have their own disks.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/ipv4"
+	"perch.example/perch/internal/net/ipv4"
 )
 
 // onlyIPv4 echoes on port 7, and dials a task by name. When that speaks, it answers one waiting connection and one waiting

@@ -25,8 +25,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/agentsock"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/tests/internal/binary"
 )

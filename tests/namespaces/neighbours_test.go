@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/transport"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {

@@ -18,7 +18,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 func (t *task) udp(at netip.AddrPort) *net.UDPConn {

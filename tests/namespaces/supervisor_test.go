@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/task/supervisor"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/mover"
 	"perch.example/perch/tests/internal/binary"
 )

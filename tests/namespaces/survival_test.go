@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/agentsock"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover/tcprepair"
 	"perch.example/perch/tests/internal/binary"

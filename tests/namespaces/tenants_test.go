@@ -17,7 +17,7 @@ import (
 	current "github.com/containernetworking/cni/pkg/types/100"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/tests/internal/binary"
 )
 

@@ -18,7 +18,7 @@ import (
 	"github.com/miekg/dns"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/tests/internal/binary"
 )
 

@@ -14,7 +14,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/records"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/runtime/runc"
 )
 
 const sampleGap = 100 * time.Millisecond

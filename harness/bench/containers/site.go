@@ -24,7 +24,7 @@ import (
 	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/transport"
 )

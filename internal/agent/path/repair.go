@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/base/timer"
-	"perch.example/perch/internal/task/segment"
+	"perch.example/perch/internal/net/segment"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )

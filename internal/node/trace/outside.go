@@ -7,7 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/task/ipv4"
+	"perch.example/perch/internal/net/ipv4"
 	"perch.example/perch/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/ipv4"
+	"perch.example/perch/internal/net/ipv4"
 )
 
 func TestAnswersSayWhoseNamesTheyAre(t *testing.T) {

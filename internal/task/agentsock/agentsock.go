@@ -15,7 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/unixmsg"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/records"
 )
 

@@ -13,8 +13,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/node/rpc"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 )
 

@@ -13,8 +13,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/agentsock"
-	"perch.example/perch/internal/task/netns"
 )
 
 // probePatience is how long the store has to answer a call from an address that may not reach it. It outlasts an election.

@@ -16,8 +16,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/agentsock"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/wire"
 )

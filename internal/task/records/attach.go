@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/agentsock"
-	"perch.example/perch/internal/task/netns"
 )
 
 // ErrNoAgent says that no agent on this machine answers.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // Dismissals is a directory with a mark for each container whose DEL could not look for its task, as just after a

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/testkit/fixture"
 )
 

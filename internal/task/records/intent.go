@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // An intent is an attachment whose task is being created. Its maker may die before it learns the address, so the

@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // A Machine is the directory that one cluster's agents on one machine share:

@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/net/netns"
 )
 
 // A runtime reloads a running container's network by a DEL, and an ADD of the same address. So the DEL of a namespace

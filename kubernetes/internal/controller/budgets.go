@@ -15,7 +15,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 

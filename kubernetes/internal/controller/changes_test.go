@@ -12,7 +12,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
 
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 func (w *world) changeLiving(change func(*corev1.Pod)) {

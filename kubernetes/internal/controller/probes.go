@@ -11,7 +11,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 // A twin's probes pass unrun. But where perch-services is of 0.5, those over the network go to the running pod, from

@@ -13,7 +13,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 

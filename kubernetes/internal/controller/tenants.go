@@ -10,7 +10,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 // giveTenant copies a namespace's tenant to a new pod's annotations, which are all that the CNI plugin sees.

@@ -19,7 +19,7 @@ import (
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/runc"
-	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/runtime/wrapper"
 )
 
 // These are the node's paths.

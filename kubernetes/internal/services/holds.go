@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 	corev1 "k8s.io/api/core/v1"
 
-	"perch.example/perch/internal/task/pod"
-	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/kubernetes/api"
 )
 

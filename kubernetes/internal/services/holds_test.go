@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 func TestAFreezeWaitsForTheLastRealProbe(t *testing.T) {

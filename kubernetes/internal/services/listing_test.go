@@ -12,7 +12,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"sigs.k8s.io/controller-runtime/pkg/client/fake"
 
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 func TestANodeFollowsBackendsThatItNeverOffered(t *testing.T) {

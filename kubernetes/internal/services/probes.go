@@ -18,8 +18,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/pod"
-	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/kubernetes/api"
 )
 

@@ -18,7 +18,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/util/intstr"
 
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 // StandBy passes the probes of frozen and awaited pods whenever no [FollowMoves] does, until ctx ends. It runs beside

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 func TestTheStandbyPassesSilentPodsProbesWhileNobodyElseDoes(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/internal/forward"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 
-	"perch.example/perch/internal/task/pod"
-	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/internal/runtime/wrapper"
 )
 
 // condemnTwins tells the agent, which cannot ask Kubernetes, of the twins that have been deleted. kubelet may take long

@@ -1,0 +1,320 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/mover"
+)
+
+// A Container is all the containers of one task. They are an engine's, such as Podman's, or else runc's alone.
+//
+// The target's engine has made its own before Adopt, and their stand-ins restore them. The others take their
+// configuration along, and become the supervisor's children.
+//
+// It implements [Workload].
+type Container struct {
+	stdio Stdio
+	// id is that of a container which was attached through CNI, and may be runc's alone.
+	id string
+	// note is a file with the ids of the supervisor's children, which outlive it. Their bundles are beside it.
+	note string
+
+	members []*member    // as Trees last found them, or as they arrive
+	found   []*member    // by Trees or Adopt, with the pause container
+	alone   func() error // says in the freeze whether another has come since
+	known   bool         // a move began in this process, so the members are right
+	cold    bool
+	root    atomic.Int64
+
+	mu    sync.Mutex // for the note and the pipes, while members start at once
+	pipes *[3]*os.File
+}
+
+// description is a task's preface. The first container's fields are at the top, where release 0.4 has them.
+type description struct {
+	bundle
+	Others []bundle `json:"others,omitempty"`
+	// Layout is what release 0.4 sent for a container of Podman's.
+	Layout json.RawMessage `json:"layout,omitempty"`
+}
+
+// NewContainer returns the containers of a task. id is the one that its namespace was attached for, if any.
+func NewContainer(note, id string, stdio Stdio) *Container {
+	return &Container{stdio: stdio, id: id, note: note}
+}
+
+// Root returns the id of the first container's first process if that is the supervisor's child, and otherwise zero.
+func (c *Container) Root() int { return int(c.root.Load()) }
+
+func (c *Container) bundles() string { return c.note + ".d" }
+
+// each visits every member at once.
+func (c *Container) each(visit func(*member) error) error {
+	var jobs errgroup.Group
+	for _, m := range c.members {
+		jobs.Go(func() error { return visit(m) })
+	}
+	return jobs.Wait()
+}
+
+// treeName is empty for the first, as in release 0.4.
+func treeName(i int) string { return strings.TrimPrefix(fmt.Sprint(i), "0") }
+
+func (c *Container) trees() (trees []Tree) {
+	for i, m := range c.members {
+		trees = append(trees, Tree{Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit()})
+	}
+	return trees
+}
+
+func (c *Container) member(tree Tree) *member {
+	for i, m := range c.members {
+		if treeName(i) == tree.Name {
+			return m
+		}
+	}
+	panic("criu: no container has the tree " + tree.Name)
+}
+
+// Trees implements Workload.
+func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err error) {
+	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil }) { // a check has come in mid-move
+		return c.trees(), nil
+	}
+	c.cold = t.Cold
+	if c.members, err = c.find(ctx, t); err != nil {
+		return nil, err
+	}
+	if err := c.each(func(m *member) error { return m.survey(ctx, c.bundles()) }); err != nil {
+		return nil, err
+	}
+	c.found = slices.Clone(c.members)
+	if err := cmp.Or(checkNoStranger(t, c.found), c.checkNamespaces()); err != nil {
+		return nil, err
+	}
+	if c.members = slices.DeleteFunc(c.members, func(m *member) bool { return m.noted.Pause }); len(c.members) == 0 {
+		return nil, mover.Obstacle{Reason: "the task's namespace has no container that runs", Remedy: "remove its pod", EvenCold: true}
+	}
+	return c.trees(), nil
+}
+
+// ReadyDump implements Workload.
+func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error {
+	return c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return c.member(tree).readyDump(ctx, t, images, lock) })
+}
+
+// Describe implements Workload.
+func (c *Container) Describe(context.Context, mover.Task) (any, error) {
+	c.known = true
+	d := description{bundle: c.members[0].bundle}
+	for _, m := range c.members[1:] {
+		d.Others = append(d.Others, m.bundle)
+	}
+	return d, nil
+}
+
+// Pause implements Workload.
+func (c *Container) Pause(_ context.Context, t mover.Task, trees []Tree) error {
+	found := slices.Clone(c.found)
+	for _, m := range c.members {
+		found = append(found, &member{root: m.criu.pid}) // which changes its root as it dumps
+	}
+	alone := sync.OnceValue(func() error { return checkNoStranger(t, found) })
+	go func() { _ = alone() }() // beside the dump, since it looks at every process of the machine
+	c.alone = alone
+	if err := c.each(func(m *member) error {
+		m.brake = c.newBrake(m)
+		return m.pause(&trees[slices.Index(c.members, m)])
+	}); err != nil {
+		return err
+	}
+	guests, err := systemVGuests(trees)
+	for _, tree := range trees {
+		c.member(tree).guest = guests[tree.Name]
+	}
+	return err
+}
+
+func (c *Container) newBrake(m *member) *brake { return &brake{path: c.note + ".brake-" + m.ID} }
+
+// Dump implements Workload.
+func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
+	m := c.member(tree)
+	var checks errgroup.Group
+	checks.Go(func() error { return m.checkLimitsUnchanged(m.root) })
+	if err := cmp.Or(m.dump(tree, images), checks.Wait(), c.alone()); err != nil {
+		return d, err
+	}
+	if m.guest {
+		if err := dropSystemV(images); err != nil {
+			return d, err
+		}
+	}
+	if d.Input = m.input(); m.noted.Engine == transit.Containerd {
+		d.Input, err = "", checkEmpty(tree, d.Input) // which need not have ended, since the target's has not
+	}
+	return d, err
+}
+
+// withDumps runs f with a lock on the task's byte of a file. A dump inherits a shared one, since it can outlive its
+// supervisor and then freezes its container again as it ends.
+func (c *Container) withDumps(t mover.Task, kind int16, f func(lock *os.File) error) error {
+	lock, err := os.OpenFile(filepath.Join(filepath.Dir(c.note), "dumping"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: kind, Start: int64(t.ID % (1 << 62)), Len: 1}); err != nil {
+		return fmt.Errorf("wait for an earlier dump: %w", err)
+	}
+	return f(lock)
+}
+
+// Adopt implements Workload. The supervisor is in the task's new network namespace.
+func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage) ([]Tree, error) {
+	var d description
+	if err := json.Unmarshal(text, &d); err != nil {
+		return nil, fmt.Errorf("read the container's configuration: %w", err)
+	} else if d.Layout != nil {
+		return nil, errUnwrapped
+	}
+	members, err := notedMembers(t)
+	if err != nil {
+		return nil, err
+	}
+	c.found = members
+	for i, b := range append([]bundle{d.bundle}, d.Others...) {
+		m := &member{runtime: runc.Default, home: filepath.Join(c.bundles(), fmt.Sprint(i))}
+		if at := slices.IndexFunc(members, func(m *member) bool { return m.sourceID() == b.ID }); at >= 0 {
+			m, b.ID = members[at], members[at].ID
+		} else if members != nil {
+			return nil, fmt.Errorf("the target's runtime has made no container %s", b.ID)
+		}
+		if err := m.adopt(b); err != nil {
+			return nil, err
+		} else if err := m.checkCgroupFree(); err != nil {
+			return nil, err
+		}
+		c.members = append(c.members, m)
+	}
+	c.known, c.cold = true, t.Cold
+	return c.trees(), nil
+}
+
+// ReadyRestore implements Workload.
+func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error) {
+	m := c.member(tree)
+	if err := c.readyRestore(ctx, t, m, images); err != nil {
+		return 0, err
+	}
+	return m.criu.pid, c.charge(ctx, m, false)
+}
+
+// Restore implements Workload.
+func (c *Container) Restore(ctx context.Context, _ mover.Task, tree Tree, images Images) (root int, err error) {
+	m := c.member(tree)
+	if m.charger.owed {
+		if err := c.charge(ctx, m, true); err != nil {
+			return 0, err
+		}
+	}
+	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
+	if m.stopped = m.root != 0; err == nil {
+		err = cmp.Or(hideRestoredStops(m.root, allBut(nil)), restoreDropped(m.root, images))
+	}
+	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
+}
+
+func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err error) {
+	if !c.known && !t.Untouched { // the last supervisor died in a move
+		if err := c.recover(ctx, t); err != nil {
+			return nil, err
+		}
+	}
+	for _, m := range c.members {
+		sleeps, failure := m.mend(ctx)
+		all, err = append(all, sleeps...), errors.Join(err, failure)
+	}
+	return all, err
+}
+
+// Resume implements Workload.
+func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
+	return c.each(func(m *member) error {
+		if m.due {
+			if err := c.create(m); err != nil {
+				return err
+			}
+		}
+		if m.created {
+			if err := m.runtime.Client().Start(context.WithoutCancel(ctx), m.ID); err != nil {
+				return err
+			}
+			m.created = false
+		}
+		return m.resume()
+	})
+}
+
+func (c *Container) recover(ctx context.Context, t mover.Task) (err error) {
+	if err := c.withDumps(t, unix.F_WRLCK, func(*os.File) error { return nil }); err != nil && !gone(err) {
+		return err
+	}
+	if c.members, err = c.find(ctx, t); err == nil {
+		err = c.each(func(m *member) error {
+			m.brake = c.newBrake(m)
+			return m.recover(ctx, t.Cold)
+		})
+	}
+	c.known = err == nil
+	return err
+}
+
+// Tidy implements Workload.
+func (c *Container) Tidy() error {
+	for _, m := range c.members {
+		m.dismiss()
+	}
+	if c.pipes != nil {
+		closeAll(*c.pipes)
+	}
+	c.pipes = nil
+	return nil
+}
+
+// Terminate sends SIGTERM to running containers that another parent started, and waits some time for their end. Whatever
+// goes wrong, Discard deals with what is left.
+func (c *Container) Terminate(ctx context.Context, t mover.Task, grace time.Duration) {
+	if !c.known {
+		c.members, _ = c.find(ctx, t)
+	}
+	_ = c.each(func(m *member) error { return m.signal(ctx, unix.SIGTERM, grace) })
+}
+
+// Discard implements Workload.
+func (c *Container) Discard(ctx context.Context, t mover.Task) (err error) {
+	if !c.known && c.members == nil {
+		c.members, err = c.find(ctx, t)
+	}
+	if err := errors.Join(err, c.Tidy(), c.each(func(m *member) error { return m.end(ctx) })); err != nil {
+		return err
+	}
+	err = c.each(func(m *member) error { return c.newBrake(m).forget() })
+	return errors.Join(err, os.RemoveAll(c.bundles()), os.RemoveAll(c.note))
+}

@@ -1,0 +1,86 @@
+package criu
+
+import (
+	"errors"
+	"os"
+
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/part/precopy"
+)
+
+// CRIU gives a child each private area of its parent's that has the same bounds as one of its own. If the child's is
+// writable, it is left with the parent's protection. So such an area is described as two.
+
+// fitAreas does that to the images of a tree. It returns the calls that each process must make once it has been restored.
+func fitAreas(images Images) (map[int][]trace.Call, error) {
+	var p pstree.PstreeEntry
+	_, others, err := readEntries(images.path("pstree.img"), &p)
+	if gone(err) { // as CRIU will say
+		return nil, nil
+	}
+	protections, calls := map[uint32]map[precopy.Span]uint32{}, map[int][]trace.Call{}
+	fit := func() error {
+		var image mm.MmEntry
+		path := images.areas(int(p.GetPid()))
+		magic, err := readImage(path, &image)
+		if gone(err) { // it is a zombie
+			return nil
+		} else if err != nil {
+			return err
+		}
+		guards := takeLockedGuards(&image)
+		count := len(image.Vmas)
+		if protections[p.GetPid()], err = separateAreas(&image, protections[p.GetPpid()]); err != nil {
+			return err
+		} else if guards != nil {
+			calls[int(p.GetPid())] = guards
+		} else if len(image.Vmas) == count {
+			return nil
+		}
+		return writeImage(path, magic, &image)
+	}
+	if err == nil {
+		err = fit()
+	}
+	for i := 0; i < len(others) && err == nil; i++ { // parents come first
+		if err = proto.Unmarshal(others[i], &p); err == nil {
+			err = fit()
+		}
+	}
+	return calls, err
+}
+
+// separateAreas takes the protections of a parent's private areas, and returns the child's.
+func separateAreas(image *mm.MmEntry, parents map[precopy.Span]uint32) (map[precopy.Span]uint32, error) {
+	own, page := map[precopy.Span]uint32{}, uint64(os.Getpagesize())
+	var areas []*vma.VmaEntry
+	for _, e := range image.Vmas {
+		if e.GetFlags()&(unix.MAP_TYPE|unix.MAP_HUGETLB) != unix.MAP_PRIVATE || e.GetStatus()&regularArea == 0 {
+			areas = append(areas, e)
+			continue
+		}
+		given, paired := parents[spanOf(e)]
+		wrong := (given | unix.PROT_WRITE) ^ e.GetProt()
+		switch {
+		case !paired || wrong == 0 || wrong&unix.PROT_WRITE != 0:
+		case spanOf(e).Size() > page:
+			first := proto.CloneOf(e)
+			first.End, e.Start = new(e.GetStart()+page), new(e.GetStart()+page)
+			if e.GetFlags()&unix.MAP_ANONYMOUS == 0 {
+				e.Pgoff = new(e.GetPgoff() + page)
+			}
+			areas, own[spanOf(first)] = append(areas, first), e.GetProt()
+		case wrong&unix.PROT_EXEC != 0: // while a writable page can always be read
+			return nil, errors.New("a writable page is executable in only one of a process and its parent, which cannot be carried")
+		}
+		areas, own[spanOf(e)] = append(areas, e), e.GetProt()
+	}
+	image.Vmas = areas
+	return own, nil
+}

@@ -1,0 +1,228 @@
+package criu
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	gorunc "github.com/containerd/go-runc"
+	"github.com/opencontainers/runtime-spec/specs-go"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/runtime/wrapper"
+	"perch.example/perch/mover"
+)
+
+// A container's config.json says how it was started. It may have been edited since, and `runc update` does not edit it.
+
+// startingConfig returns the configuration that a container was started with. Unless perch-runc kept a copy or the bundle
+// is our own, nothing tells what a file said that has been touched since.
+func startingConfig(state *gorunc.Container, ownBundle bool) (*specs.Spec, error) {
+	records, err := wrapper.Records()
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range records {
+		if r.ID == state.ID && r.Root() == state.Pid {
+			return r.Config()
+		}
+	}
+	config, err := runc.ReadConfig(state.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	runc.Anchor(config, state.Bundle)
+	if ownBundle {
+		return config, nil
+	}
+	return config, checkUntouched(filepath.Join(state.Bundle, runc.ConfigName), state.Created)
+}
+
+// checkUntouched goes by the one time of a file that cannot be set.
+func checkUntouched(config string, created time.Time) error {
+	for _, stat := range []func(string, *unix.Stat_t) error{unix.Lstat, unix.Stat} {
+		var file unix.Stat_t
+		if err := stat(config, &file); err != nil {
+			return &fs.PathError{Op: "stat", Path: config, Err: err}
+		} else if time.Unix(file.Ctim.Unix()).After(created) {
+			return mover.Obstacle{
+				Reason: config + " has been touched since the container was created, which could be restored with other settings",
+				Remedy: "start it with perch-runc, which keeps a copy", EvenCold: true,
+			}
+		}
+	}
+	return nil
+}
+
+// A limit is a file of a cgroup, in each version that has it, and its place among a configuration's resources.
+type limit struct {
+	section, key string
+	v1, v2       setting
+}
+
+// A setting is a file, and what it holds in a new cgroup. With inherited that is what the parent's holds.
+type setting struct{ file, usual string }
+
+const inherited = "inherited"
+
+// unlimited is how version 1 shows that there is no limit on memory.
+var unlimited = strconv.Itoa(math.MaxInt &^ (os.Getpagesize() - 1))
+
+var limits = []limit{
+	{"memory", "limit", setting{"memory.limit_in_bytes", unlimited}, setting{"memory.max", "max"}},
+	{"memory", "swap", setting{"memory.memsw.limit_in_bytes", unlimited}, setting{"memory.swap.max", "max"}},
+	{"memory", "reservation", setting{"memory.soft_limit_in_bytes", unlimited}, setting{"memory.low", "0"}},
+	{"cpu", "shares", setting{"cpu.shares", "1024"}, setting{"cpu.weight", "100"}},
+	{"cpu", "quota", setting{"cpu.cfs_quota_us", "-1"}, setting{"cpu.max", "max 100000"}},
+	{"cpu", "period", setting{"cpu.cfs_period_us", "100000"}, setting{"cpu.max", "max 100000"}},
+	{"cpu", "realtimeRuntime", setting{"cpu.rt_runtime_us", "0"}, setting{}},
+	{"cpu", "realtimePeriod", setting{"cpu.rt_period_us", "1000000"}, setting{}},
+	{"cpu", "cpus", setting{"cpuset.cpus", inherited}, setting{"cpuset.cpus", ""}},
+	{"cpu", "mems", setting{"cpuset.mems", inherited}, setting{"cpuset.mems", ""}},
+	{"pids", "limit", setting{"pids.max", "max"}, setting{"pids.max", "max"}},
+}
+
+// cgroups has the directories of a container's own cgroups, by controller. That of version 2 has no name.
+type cgroups map[string]string
+
+// findCgroups returns those with a name that contains the container's, above or at the ones that a process is in.
+func findCgroups(pid int, name string) (cgroups, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil, err
+	}
+	groups, err := process.Cgroups()
+	mounts, mountsErr := procfs.GetMounts()
+	found := cgroups{}
+	for _, g := range groups {
+		path := g.Path
+		for path != filepath.Dir(path) && !strings.Contains(filepath.Base(path), name) {
+			path = filepath.Dir(path)
+		}
+		if len(g.Controllers) == 0 {
+			g.Controllers = []string{""}
+		}
+		for _, m := range mounts {
+			_, has := m.SuperOptions[g.Controllers[0]]
+			below, err := filepath.Rel(m.Root, path)
+			if err == nil && path != "/" && filepath.IsLocal(below) && strings.HasPrefix(m.MountPoint, "/sys/fs/cgroup") &&
+				(m.FSType == "cgroup" && has || m.FSType == "cgroup2" && g.HierarchyID == 0) {
+				for _, controller := range g.Controllers {
+					found[controller] = filepath.Join(m.MountPoint, below)
+				}
+			}
+		}
+	}
+	return found, errors.Join(err, mountsErr)
+}
+
+// read returns a setting's value in a directory, and whether that is unusual. It gives fs.ErrNotExist if there is none.
+func (s setting) read(dir string) (value string, unusual bool, err error) {
+	if dir == "" || s.file == "" {
+		return "", false, fs.ErrNotExist
+	}
+	text, err := os.ReadFile(filepath.Join(dir, s.file))
+	value, usual := strings.TrimSpace(string(text)), s.usual
+	if err == nil && usual == inherited {
+		usual, _, err = setting{file: s.file}.read(filepath.Dir(dir))
+	}
+	return value, value != usual, err
+}
+
+// updateLimits gives a configuration the limits that a container has now.
+func (b bundle) updateLimits(pid int, id string) error {
+	if path := b.Config.Linux.CgroupsPath; path != "" {
+		id = path[strings.LastIndexAny(strings.TrimRight(path, "/"), "/:")+1:]
+	}
+	groups, err := findCgroups(pid, strings.TrimRight(id, "/"))
+	if err != nil {
+		return fmt.Errorf("find the container's cgroups: %w", err)
+	}
+	// The table of limits goes by the names that they have in JSON.
+	resources := map[string]any{}
+	if err := cmp.Or(convert(cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources)), &resources), groups.copyTo(resources)); err != nil {
+		return err
+	}
+	return convert(resources, &b.Config.Linux.Resources)
+}
+
+// checkLimitsUnchanged fails if the container no longer has those that updateLimits found, which the target has been given.
+func (b bundle) checkLimitsUnchanged(pid int) error {
+	now := bundle{Config: &specs.Spec{Linux: &specs.Linux{CgroupsPath: b.Config.Linux.CgroupsPath}}}
+	if err := cmp.Or(convert(b.Config.Linux.Resources, &now.Config.Linux.Resources), now.updateLimits(pid, b.ID)); err != nil {
+		return err
+	}
+	before, err := json.Marshal(b.Config.Linux.Resources)
+	if after, _ := json.Marshal(now.Config.Linux.Resources); err == nil && !bytes.Equal(before, after) {
+		return errors.New("the container's limits changed during the move")
+	}
+	return err
+}
+
+// memoryLimit follows updateLimits. It returns zero if there is none.
+func (b bundle) memoryLimit() uint64 {
+	r := cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources))
+	if text, set := r.Unified["memory.max"]; set || r.Memory == nil || r.Memory.Limit == nil {
+		limit, _ := strconv.ParseUint(text, 10, 64)
+		return limit
+	}
+	return uint64(max(0, *r.Memory.Limit))
+}
+
+// convert keeps numbers as they are written, since limits take all 64 bits.
+func convert(from, to any) error {
+	text, err := json.Marshal(from)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return cmp.Or(err, decoder.Decode(to))
+}
+
+func (c cgroups) copyTo(resources map[string]any) error {
+	for _, l := range limits {
+		controller, _, _ := strings.Cut(l.v1.file, ".")
+		dir, old := c[controller]
+		s := l.v1
+		if !old {
+			dir, s = c[""], l.v2
+		}
+		section, _ := resources[l.section].(map[string]any)
+		unified, _ := resources["unified"].(map[string]any)
+		switch value, unusual, err := s.read(dir); {
+		case errors.Is(err, fs.ErrNotExist): // the container has no such controller
+		case err != nil:
+			return err
+		case !unusual && section[l.key] == nil && unified[s.file] == nil:
+		case !old: // runc writes these last
+			object(resources, "unified")[s.file] = value
+		case s.usual == inherited:
+			object(resources, l.section)[l.key] = value
+		case slices.Contains([]string{"max", unlimited}, value):
+			object(resources, l.section)[l.key] = -1
+		default:
+			object(resources, l.section)[l.key] = json.Number(value)
+		}
+	}
+	return nil
+}
+
+// object returns a member of a JSON object, which it adds if need be.
+func object(parent map[string]any, key string) map[string]any {
+	member, ok := parent[key].(map[string]any)
+	if !ok {
+		member = map[string]any{}
+		parent[key] = member
+	}
+	return member
+}

@@ -1,0 +1,192 @@
+package criu
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/net/netns"
+	"perch.example/perch/internal/net/netrules"
+	"perch.example/perch/internal/net/segment"
+)
+
+// The agents hold only the packets of the task's device. On loopback the kernel would go on passing data between the
+// dumps of a connection's two ends, and would reset the end that is restored first. So those connections are held too, in
+// the calling thread's namespace. The hold costs milliseconds, so a task without such a connection has none.
+const (
+	holdTable, holdChain = "perch-move", "output"
+	// criuMark is on the packets with which CRIU gives a restored socket its peer's FIN.
+	criuMark      = 0xC114
+	loopbackIndex = 1
+	// portsAtOnce fit one netlink attribute.
+	portsAtOnce = 1024
+)
+
+// loops reports whether a connection between two addresses passes through loopback.
+func loops(own, peer netip.Addr) bool {
+	return peer.IsValid() && (peer == own || peer.Unmap().IsLoopback())
+}
+
+// An endpoint is one end of a connection.
+type endpoint struct {
+	own, peer           netip.AddrPort
+	sending, connecting bool
+}
+
+// eachConnection visits those that processes have.
+func eachConnection(visit func(endpoint) error) error {
+	const connected = 0xfff &^ (1<<netlink.TCP_LISTEN | 1<<netlink.TCP_CLOSE | 1<<netlink.TCP_TIME_WAIT) // the rest are in other tables
+	return eachTCPSocket(connected, 0, func(m []byte) error {
+		end := func(port, address []byte) netip.AddrPort {
+			if m[0] == unix.AF_INET {
+				address = address[:4]
+			}
+			ip, _ := netip.AddrFromSlice(address)
+			return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(port))
+		}
+		state, queued, inode := m[1], binary.NativeEndian.Uint32(m[60:]), binary.NativeEndian.Uint32(m[68:])
+		if inode == 0 {
+			return nil
+		}
+		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), queued > 0, state == netlink.TCP_SYN_SENT})
+	})
+}
+
+// listLoops returns those that pass through loopback.
+func listLoops() (found []endpoint, err error) {
+	err = eachConnection(func(c endpoint) error {
+		if loops(c.own.Addr(), c.peer.Addr()) {
+			found = append(found, c)
+		}
+		return nil
+	})
+	return found, err
+}
+
+// holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
+func holdBusyLoopback() (held bool, err error) {
+	all, err := listLoops()
+	var ports []uint16
+	for _, l := range all {
+		ports = append(ports, l.own.Port(), l.peer.Port())
+	}
+	return len(ports) > 0, cmp.Or(err, holdLoopback(ports))
+}
+
+// checkHeldLoopback fails if a held connection has urgent data to send, which CRIU would restore as ordinary. Only the
+// socket's packets show that, so each is made to send one, which the hold counts.
+func checkHeldLoopback() error {
+	all, err := listLoops()
+	if all = slices.DeleteFunc(all, func(l endpoint) bool { return !l.sending }); err != nil || len(all) == 0 {
+		return err
+	}
+	if err := provoke(all); err != nil {
+		return fmt.Errorf("ask the connections over loopback for their state: %w", err)
+	}
+	rules, err := new(nftables.Conn).GetRules(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable}, &nftables.Chain{Name: holdChain})
+	for _, r := range rules {
+		if urgent, ok := r.Exprs[len(r.Exprs)-1].(*expr.Counter); ok && urgent.Packets > 0 {
+			return errors.New("a connection within the task has urgent data on its way")
+		}
+	}
+	return err
+}
+
+// provoke makes each of some sockets send an acknowledgement.
+func provoke(all []endpoint) error {
+	return netns.AnsweringStrays(func() (err error) {
+		for _, l := range all {
+			if !l.connecting {
+				err = cmp.Or(err, l.provoke())
+			}
+		}
+		return err
+	})
+}
+
+// provoke gives a socket a segment that it answers and otherwise ignores (RFC 5961, 4.2).
+func (l endpoint) provoke() error {
+	const ipv6Header = 40
+	fd, err := unix.Socket(familyOf(l.own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	if err := cmp.Or(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, criuMark), unix.Bind(fd, sockaddrOf(l.peer.Addr()))); err != nil {
+		return err
+	}
+	stray := segment.Header{From: l.peer, To: l.own, Flags: segment.SYN | segment.ACK}.Build() // IPv4's checksum is that of the mapped addresses
+	return unix.Sendto(fd, stray.Packet[ipv6Header:], 0, sockaddrOf(l.own.Addr()))
+}
+
+// holdLoopback refuses packets between some ports as they are sent, so that their data still counts as unsent. Others
+// must pass, since CRIU probes the kernel with a connection of its own.
+func holdLoopback(ports []uint16) error {
+	if len(ports) == 0 {
+		return nil
+	}
+	var c nftables.Conn
+	table := c.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable})
+	chain := c.AddChain(&nftables.Chain{
+		Table: table, Name: holdChain, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter,
+	})
+	set := &nftables.Set{Table: table, Name: "ports", KeyType: nftables.TypeInetService}
+	err := c.AddSet(set, nil)
+	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ports))), portsAtOnce) {
+		elements := make([]nftables.SetElement, len(some))
+		for i, port := range some {
+			elements[i].Key = binary.BigEndian.AppendUint16(nil, port)
+		}
+		err = cmp.Or(err, c.SetAddElements(set, elements))
+	}
+	held := []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyOIF, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, loopbackIndex)},
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, criuMark)},
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 0, Len: 2, DestRegister: 1},
+		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
+		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
+	}
+	const flagsAt = 13
+	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(held, []expr.Any{
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1, DestRegister: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{byte(segment.URG)}, Xor: []byte{0}},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0}},
+		&expr.Counter{},
+	})})
+	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(held, &expr.Verdict{Kind: expr.VerdictDrop})})
+	if err == nil {
+		err = c.Flush()
+	}
+	if err != nil {
+		return fmt.Errorf("hold the connections over loopback, which needs a kernel with nftables: %w", err)
+	}
+	return nil
+}
+
+// releaseLoopback ends the hold, if there is one. Each end then repeats its acknowledgement and its window, which the hold may
+// have dropped. A restored socket would wait 3 s before it asked.
+func releaseLoopback() error {
+	var c nftables.Conn
+	c.DelTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable})
+	if err := c.Flush(); err != nil && !gone(err) && !netrules.Unsupported(err) {
+		return fmt.Errorf("release the connections over loopback: %w", err)
+	}
+	if all, err := listLoops(); err == nil {
+		_ = provoke(all) // at worst they wait for their timers
+	}
+	return nil
+}

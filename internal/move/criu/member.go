@@ -1,0 +1,294 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
+	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
+	"perch.example/perch/mover"
+)
+
+// A bundle is what the target is told of one container.
+type bundle struct {
+	ID     string      `json:"id"`
+	Config *specs.Spec `json:"config"`
+	// Links has where each mount is whose destination goes through a symbolic link.
+	Links map[string]string `json:"links,omitempty"`
+	// Stdio is runc's note of what its input and output were at its start.
+	Stdio []string     `json:"stdio,omitempty"`
+	Tmpfs []largeTmpfs `json:"tmpfs,omitempty"`
+}
+
+// A member is one of a task's containers. This file has its life at the source.
+type member struct {
+	bundle
+	runtime runc.Runtime
+	record  *wrapper.Record   // nil unless it has an engine
+	noted   transit.Container // likewise
+	home    string            // the bundle that it is started from here
+	// ours is false for an id that is yet to be started here, since a container that has it is another's.
+	ours bool
+
+	root     int      // the id of its first process
+	standIn  int      // that of the one which Adopt found
+	criu     *worker  // that waits to dump or restore it, or nil
+	freezer  freezer  // at the source
+	brake    *brake   // likewise
+	guest    bool     // likewise: another member's images have the System V objects that the two share
+	external []string // likewise: the mount points that CRIU leaves alone
+	arrival  *arrival // at the target
+	charger  charger  // likewise
+	paused   bool     // by a checkpoint
+	stopped  bool     // by a restore
+	due      bool     // it has no process, and Resume must start it afresh
+	created  bool     // by runc, which has yet to start it
+}
+
+// survey reads how the container runs now. A bundle in ownBundles is one that a move made.
+func (m *member) survey(ctx context.Context, ownBundles string) error {
+	state, err := m.runtime.Client().State(ctx, m.ID)
+	switch {
+	case err != nil && m.record == nil:
+		return fmt.Errorf("runc does not know the task's container, and no runtime has started one through perch-runc: %w", err)
+	case err != nil:
+		return err
+	case state.Status != "running":
+		return mover.Obstacle{Reason: fmt.Sprintf("container %s is %s", m.ID, state.Status), Remedy: "let it run", EvenCold: true}
+	}
+	m.root = state.Pid
+	if m.Config, err = startingConfig(state, filepath.Dir(state.Bundle) == ownBundles); err != nil {
+		return err
+	}
+	if engine, _ := wrapper.EngineOf(m.Config, state.Bundle); engine != "" && m.record == nil {
+		return errUnwrapped
+	} else if m.Config.Process.Terminal && (m.record == nil || m.record.Pod != nil) { // so nothing on the target would take it
+		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one", EvenCold: true}
+	}
+	m.Config.Root.Path = state.Rootfs
+	return cmp.Or(runc.CheckMounts(m.Config), m.findLinks(m.root), m.updateLimits(m.root, state.ID))
+}
+
+func (m *member) checkNoTerminal() error {
+	if m.Config.Process.Terminal {
+		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one"}
+	}
+	return nil
+}
+
+// stdioName is the file among the images that has a bundle's Stdio.
+const stdioName = "descriptors.json"
+
+// readyDump asks runc how it would dump the container, and starts a CRIU that waits to do so. That inherits lock.
+func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, lock *os.File) error {
+	if err := m.checkNoTerminal(); err != nil {
+		return err
+	}
+	if m.dismiss(); m.record != nil {
+		if err := m.record.Withdraw(); err != nil {
+			return err
+		}
+	}
+	options, err := m.dumpOptions(ctx, t, images)
+	if err := cmp.Or(err, images.readJSON(stdioName, &m.Stdio), m.writeDumpSettings(images)); err != nil {
+		return err
+	}
+	if m.freezer, err = newFreezer(options.GetFreezeCgroup()); err != nil {
+		return err
+	}
+	if err := keepMasks(m.root, options); err != nil {
+		return err
+	}
+	options.GhostLimit = new(uint32(ghostLimit))
+	options.LinkRemap = new(true) // without which CRIU gives up on a deleted file of the image; it is left nothing to link
+	options.FreezeCgroup = nil    // since CRIU would hang as it seized a stopped process that is frozen
+	for _, mount := range options.GetExtMnt() {
+		m.external = append(m.external, mount.GetKey())
+	}
+	if m.Tmpfs, err = findLargeTmpfs(Tree{Root: m.root, Container: true}, m.external); err != nil {
+		return err
+	}
+	if err := t.Enter(func() (err error) {
+		m.criu, err = startWorker([]*os.File{lock})
+		return err
+	}); err != nil {
+		return err
+	}
+	return m.criu.beginDump(ctx, withImages(options, "", images))
+}
+
+func (m *member) dumpOptions(ctx context.Context, t mover.Task, images Images) (*rpc.CriuOpts, error) {
+	if err := writeShim(images.WorkDir()); err != nil {
+		return nil, err
+	}
+	runtime, err := m.runtime.ForDump(m.ID, m.root, m.Config, filepath.Join(images.WorkDir(), "runc"))
+	if err != nil {
+		return nil, err
+	}
+	call, err := intercept(ctx, func(line *os.File) error {
+		log := filepath.Join(images.WorkDir(), "runc.log")
+		cmd := runtime.Command(log, slices.Concat([]string{"checkpoint", "--leave-running"}, imageFlags(images.Dir(), images.WorkDir()), []string{"--", m.ID})...)
+		cmd.Env, cmd.ExtraFiles = withShim(images.WorkDir()), runc.WithLine(line)
+		return runc.Explain(t.Enter(cmd.Run), log)
+	})
+	if err != nil {
+		return nil, err
+	}
+	untold := call.succeed(0)
+	return call.request.GetOpts(), cmp.Or(call.end(), untold)
+}
+
+func imageFlags(images, work string) []string {
+	return []string{"--image-path", images, "--work-path", work, "--tcp-established", "--file-locks", "--manage-cgroups-mode", "soft"}
+}
+
+// withImages takes runc's descriptors, and the machine's settings, out of its request. CRIU has our paths below root.
+func withImages(options *rpc.CriuOpts, root string, images Images) *rpc.CriuOpts {
+	options.ImagesDirFd, options.ImagesDir, options.WorkDirFd, options.ConfigFile = new(int32(-1)), new(root+images.Dir()), nil, new(root+images.Config())
+	return options
+}
+
+func (m *member) writeDumpSettings(images Images) error {
+	cgroups, err := runc.CgroupsOf(m.root)
+	if err != nil {
+		return err
+	}
+	yard, err := cgroups.YardSetting(filepath.Join(images.WorkDir(), "cgroups"))
+	watched, unwatched := watchedSettings(Tree{Root: m.root, Container: true}, m.Config.Root.Path)
+	return cmp.Or(err, unwatched, extendSettings(images, images.WorkDir(), yard+watched))
+}
+
+func (m *member) pause(tree *Tree) error {
+	if err := m.freezer.checkThawed(); err != nil {
+		return err
+	} else if err := m.brake.apply(tree); err != nil {
+		return err
+	}
+	return m.checkOneTree(*tree)
+}
+
+// dump leaves the container frozen too, so that neither a SIGCONT nor its runtime can make anything run in it.
+func (m *member) dump(tree Tree, images Images) error {
+	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, m.Tmpfs, images) })
+	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
+	names := otherNames{}
+	if err := m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
+		switch n.GetScript() {
+		case heldNotice:
+			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
+			reply.Opts.External, err = tmpfs()
+			err = cmp.Or(images.held(), err, names.tell(tree, reply))
+		case dumpedNotice:
+			m.paused = true
+			err = cmp.Or(m.freezer.freeze(), m.checkOneTree(tree))
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return names.putIn(tree, images)
+}
+
+// extendSettings adds to those of some images, and gives CRIU a directory to work in.
+func extendSettings(images Images, work, more string) error {
+	settings, err := os.ReadFile(images.Config())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(images.Config(), fmt.Appendf(settings, "work-dir %q\n%s", work, more), 0o600)
+}
+
+// recover finds out what a dead supervisor has left the container to need.
+func (m *member) recover(ctx context.Context, cold bool) error {
+	if m.record != nil && m.record.Waiting() {
+		m.root, m.standIn = m.record.Root(), m.record.StandIn()
+		m.stopped, m.due = m.root != 0 && !cold, m.root == 0
+		if m.due || !cold {
+			return nil
+		}
+	}
+	state, err := m.runtime.Client().State(ctx, m.ID)
+	if err != nil {
+		return err
+	}
+	m.root, m.paused, m.created = state.Pid, state.Status == "paused", state.Status == "created"
+	return m.brake.load()
+}
+
+func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
+	if m.brake == nil {
+		return nil, nil
+	}
+	switch m.criu.end(); {
+	case m.paused && m.freezer == freezer{}: // by the last supervisor
+		err = m.runtime.Client().Resume(ctx, m.ID)
+	case m.paused:
+		err = m.freezer.thaw()
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.paused = false
+	return m.brake.mend(ctx, m.root), nil
+}
+
+func (m *member) resume() (err error) {
+	if m.stopped {
+		err = cmp.Or(unix.Kill(m.root, 0), continueTree(m.root, allBut(nil)))
+	} else if m.brake != nil {
+		err = m.brake.release(m.root)
+	}
+	if err != nil {
+		return err
+	}
+	if m.stopped = false; m.record != nil {
+		return m.record.Release()
+	}
+	return nil
+}
+
+// dismiss ends any CRIU and runc that still wait for the freeze.
+func (m *member) dismiss() {
+	m.charger.end()
+	for _, t := range m.Tmpfs {
+		_ = t.top.Close()
+	}
+	m.Tmpfs = nil
+	if m.arrival != nil && !m.arrival.used {
+		m.arrival.silence()
+		m.criu.end()
+		_ = m.arrival.end() // whose failure only follows from that
+		m.runtime.RemoveCgroups(m.Config)
+	}
+	m.criu.end()
+	m.criu, m.arrival, m.external = nil, nil, nil
+}
+
+func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duration) error {
+	if !m.ours {
+		return nil
+	}
+	return m.runtime.Stop(ctx, m.ID, sig, grace)
+}
+
+func (m *member) end(ctx context.Context) error {
+	if m.record == nil && !m.ours {
+		return nil
+	} else if err := m.runtime.Doom(ctx, m.ID); err != nil {
+		return err
+	} else if m.record != nil {
+		return m.record.End(ctx)
+	}
+	return m.runtime.Delete(ctx, m.ID)
+}

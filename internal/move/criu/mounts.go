@@ -1,0 +1,119 @@
+package criu
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+
+	"perch.example/perch/internal/move/part/files"
+	"perch.example/perch/internal/runtime/runc"
+)
+
+// Files lists all that the containers see of the machine's files. It follows Trees or Adopt.
+func (c *Container) Files() (all []files.Tree, err error) {
+	add := func(tree files.Tree) {
+		at := slices.IndexFunc(all, func(other files.Tree) bool { return other.Path == tree.Path && other.Kind == tree.Kind })
+		if at < 0 {
+			all = append(all, tree)
+		} else { // containers share it
+			all[at].ReadOnly = all[at].ReadOnly && tree.ReadOnly
+		}
+	}
+	for _, m := range c.members {
+		root, err := m.rootTree()
+		if err != nil {
+			return nil, err
+		}
+		add(root)
+		for i, mount := range m.Config.Mounts {
+			tree := files.Tree{Key: m.sourceID() + ":" + mount.Destination, Path: mount.Source, Kind: files.Bind, ReadOnly: runc.IsReadOnly(mount)}
+			if slices.Contains(m.noted.Provided, mount.Destination) {
+				continue
+			} else if slices.Contains(m.noted.Volumes, mount.Destination) {
+				tree.Kind = files.Volume
+			} else if slices.Contains(m.noted.Private, mount.Destination) {
+				tree.Kind = files.Own
+			}
+			if mount.Source == m.boundSharedMemory() && len(c.members) == 1 {
+				tree.Allocate = m.charger.allocateOrOwe
+			} else if mount.Source == m.boundSharedMemory() { // which another member's restore may be using by the time of this one's
+				tree.Allocate = m.charger.allocate
+			}
+			if err := m.checkMounted(i, tree); err != nil {
+				return nil, err
+			}
+			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
+				add(tree)
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(m.noted.Shared)) {
+			add(files.Tree{Key: "pod:" + name, Path: m.noted.Shared[name], Kind: files.Own})
+		}
+		for _, t := range m.Tmpfs {
+			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own, Allocate: m.charger.allocateOrOwe})
+		}
+		if m.noted.Log != "" {
+			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})
+		}
+	}
+	return all, nil
+}
+
+// sourceID names the container on both machines.
+func (m *member) sourceID() string { return cmp.Or(m.noted.Was, m.ID) }
+
+// checkMounted fails if a running container's mount shows other files than its source now does.
+func (m *member) checkMounted(i int, tree files.Tree) error {
+	mount := m.Config.Mounts[i]
+	if m.root == 0 || !runc.IsBind(mount) || tree.Kind == files.Own {
+		return nil
+	}
+	var later []string
+	if m.Config.Linux != nil {
+		later = slices.Clone(m.Config.Linux.MaskedPaths)
+	}
+	for _, other := range m.Config.Mounts[i+1:] {
+		later = append(later, other.Destination)
+	}
+	return files.CheckMounted(m.root, mount.Source, mount.Destination, later)
+}
+
+// checkRoot does the same for a root that is no runtime's.
+func (m *member) checkRoot() error {
+	if m.root == 0 {
+		return nil
+	}
+	var mounts []string
+	for _, mount := range m.Config.Mounts {
+		mounts = append(mounts, mount.Destination)
+	}
+	return files.CheckRoot(m.root, m.Config.Root.Path, mounts)
+}
+
+func (m *member) rootTree() (files.Tree, error) {
+	root := files.Tree{Key: m.sourceID() + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
+	if !m.noted.Layer {
+		return root, m.checkRoot()
+	}
+	root.Kind, root.ReadOnly = files.Own, false // unless it is an overlay, as under the drivers vfs and btrfs
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(root.Path))
+	if len(mounts) == 0 || mounts[0].FSType != "overlay" {
+		return root, err
+	}
+	for option := range strings.SplitSeq(mounts[0].VFSOptions, ",") {
+		if upper, found := strings.CutPrefix(option, "upperdir="); found && filepath.IsAbs(upper) {
+			root.Kind, root.Upper = files.Layer, upper
+		} else if found { // Podman mounts from its store if the list of layers would be too long
+			root.Kind, root.Upper = files.Layer, filepath.Join(root.Path, "../..", upper)
+		}
+	}
+	if root.Upper == "" {
+		return root, fmt.Errorf("the root of container %s has no writable layer", m.ID)
+	}
+	return root, nil
+}

@@ -1,0 +1,170 @@
+package criu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"perch.example/perch/internal/linux/trace"
+)
+
+// omittedName is the file among a tree's images that holds an omitted.
+const omittedName = "sockets.json"
+
+// omitted is what CRIU's images leave out of a tree, or get wrong. Ids are those in the tree's own PID namespace.
+// A target passes over a field that it does not know, so add new state as a trait, which it refuses.
+type omitted struct {
+	Open []openFile `json:"open,omitempty"`
+	descriptors
+	Clocks      *clockReading `json:"clocks,omitempty"`
+	Sleeps      []sleep       `json:"sleeps,omitempty"`
+	Services    []service     `json:"services,omitempty"`
+	Affinities  []affinity    `json:"affinities,omitempty"`
+	Code        []firstCode   `json:"code,omitempty"` // of every process
+	Inventory   inventory     `json:"inventory,omitzero"`
+	Semaphores  []holders     `json:"semaphores,omitempty"`
+	Peers       []unixPeer    `json:"peers,omitempty"`
+	Stops       []waitingStop `json:"stops,omitempty"`
+	Unnamed     []unnamedFile `json:"unnamed,omitempty"`
+	Rings       []ring        `json:"rings,omitempty"`
+	Terminals   []uint32      `json:"terminals,omitempty"`
+	Told        []toldSet     `json:"told,omitempty"`
+	Ghosts      []ghost       `json:"ghosts,omitempty"`
+	CgroupFiles []string      `json:"cgroup_files,omitempty"`
+	Databases   databases     `json:"databases,omitzero"`
+
+	late []lateAlarm // at the target
+}
+
+// read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
+func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
+	var errs [13]error
+	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
+	o.Clocks, errs[1] = readClocks(tree.Root)
+	o.Affinities, errs[2] = readAffinities(tree)
+	o.Code, errs[3] = readFirstCode(tree)
+	o.Open, errs[4] = readOpenFiles(tree)
+	view := &hiddenView{tree: tree}
+	o.Inventory, errs[5] = readInventory(tree, view)
+	o.Semaphores, errs[6] = readSemaphores(tree, view)
+	o.Told, errs[7] = readTold(o.sets, view)
+	o.CgroupFiles, errs[8] = readCgroupFiles(tree)
+	o.Databases, errs[9] = readDatabases(tree)
+	o.Peers, errs[10] = readPeers(tree, view)
+	o.Unnamed, errs[11] = readUnnamed(tree)
+	o.Terminals, errs[12] = readTerminals(tree)
+	o.Stops = tree.brake.stops()
+	return errors.Join(errs[:]...)
+}
+
+// during runs a restore, and has it count the time since the dump.
+func (o *omitted) during(restore func() error, images Images, source sourceClock) error {
+	if o.Clocks == nil {
+		return restore()
+	}
+	for _, c := range o.Code {
+		late, err := shortenAlarms(images, c.Process, -source.until(o.Clocks.At))
+		if o.late = append(o.late, late...); err != nil {
+			return err
+		}
+	}
+	return o.Clocks.during(restore, images, source)
+}
+
+// complete gives a restored tree all but its services, and finds its sleepers. If there are datagrams, it runs in the task's network namespace.
+func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
+	ids, err := tree.ids(len(o.Sleeps)+len(o.Affinities) > 0)
+	var source sourceClock
+	if err == nil && o.Clocks != nil {
+		source, err = o.Clocks.asRestored(tree.Root)
+	}
+	if err != nil {
+		return err
+	}
+	for i, s := range o.Sleeps {
+		if s.End != 0 {
+			o.Sleeps[i].End += source.behind
+		}
+		o.Sleeps[i].tid = ids[s.Thread]
+	}
+	if err := remakeRings(ids, o.Rings); err != nil {
+		return fmt.Errorf("restore an io_uring: %w", err)
+	}
+	for _, f := range o.Files {
+		if f.BoundAs == "" {
+			continue
+		}
+		if err := f.rename(tree.viewer()); err != nil {
+			return fmt.Errorf("give a Unix socket its name: %w", err)
+		}
+	}
+	for _, c := range o.Code {
+		if err := c.mend(ids[c.Process]); err != nil {
+			return fmt.Errorf("check the restored code: %w", err)
+		}
+	}
+	for _, a := range o.Affinities {
+		if err := a.set(ids[a.Thread]); err != nil {
+			return err
+		}
+	}
+	for _, f := range o.Open {
+		if err := borrow(ids[f.Process], f.FD, f.check); err != nil {
+			return err
+		}
+	}
+	for _, t := range o.Timers {
+		if err := borrow(ids[t.Process], t.FD, func(fd int) error { return t.set(fd, source) }); err != nil {
+			return fmt.Errorf("restore a timer: %w", err)
+		}
+	}
+	for _, a := range o.late {
+		if err := trace.Visit(ids[a.process], a.set); err != nil {
+			return fmt.Errorf("restore a timer: %w", err)
+		}
+	}
+	if err := remakeSemaphores(tree, ids, o.Semaphores); err != nil {
+		return fmt.Errorf("restore an eventfd with EFD_SEMAPHORE: %w", err)
+	}
+	if err := remakeUnnamed(tree, ids, o.Unnamed); err != nil {
+		return fmt.Errorf("restore a file that was made with O_TMPFILE: %w", err)
+	}
+	if err := restorePeers(tree, ids, o.Peers); err != nil {
+		return fmt.Errorf("restore what SO_PEERCRED says of a Unix socket: %w", err)
+	}
+	for process, descriptors := range lacking {
+		if err := reopen(ids[process], descriptors); err != nil {
+			return fmt.Errorf("open the sockets: %w", err)
+		}
+	}
+	for _, set := range o.Spent { // now, since a socket that is not yet connected always has an event
+		if err := set.spend(ids[set.Process]); err != nil {
+			return err
+		}
+	}
+	for process, descriptors := range lacking {
+		if err := reconnect(ids[process], descriptors); err != nil {
+			return fmt.Errorf("restore the connections: %w", err)
+		}
+	}
+	if err := o.completeSockets(ids); err != nil {
+		return err
+	}
+	if err := o.Databases.translate(ids); err != nil {
+		return err
+	}
+	if err := o.Inventory.impose(tree, ids); err != nil {
+		return err
+	}
+	if len(o.Ghosts)+len(o.Files) > 0 {
+		if err := dropEvents(tree); err != nil {
+			return err
+		}
+	}
+	for _, set := range o.Told { // last, since much of the above makes edges
+		if err := set.collect(ids[set.Process]); err != nil {
+			return fmt.Errorf("restore an epoll set: %w", err)
+		}
+	}
+	return nil
+}

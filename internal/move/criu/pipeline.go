@@ -1,0 +1,460 @@
+package criu
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/part/precopy"
+	"perch.example/perch/internal/net/netrules"
+	"perch.example/perch/mover"
+)
+
+// ErrOldSupervisor refuses a task whose supervisor would lose some of its state or files, live or cold.
+var ErrOldSupervisor = mover.Obstacle{Reason: "a release before 0.6 started the task", Remedy: "start it again with this release", EvenCold: true}
+
+// maxDescription leaves room for the configurations of a large pod.
+const maxDescription = 16 << 20
+
+// A Pipeline moves one task, whatever its workload. It implements [mover.Mover]. A move passes, in order:
+//
+//	   source                                     target
+//	1. run the checks
+//	2. describe the workload     -- preface ->    adopt it
+//	3. carriers copy ahead       -- preface ->    carriers receive
+//	   and again, with memory,
+//	   in rounds                 -- preface ->    stage the memory
+//	   (the agents begin to hold the task's packets)
+//	4. brake, and hold loopback
+//	5. run the checks again
+//	6. dump each tree, beside
+//	   the last round of memory  -- state --->    keep its images
+//	7. carriers send the rest    -- state --->    carriers receive
+//	8. run the last checks, and
+//	   send what the images omit -- state --->    restore each tree, and add what they omit
+//
+// A cold move runs no checks, and stops the task in place of steps 4 to 6 and 8.
+type Pipeline struct {
+	// GhostNotes is a directory that outlasts the process, for [SweepGhosts]. It may be empty.
+	GhostNotes string
+
+	workload Workload
+	carriers []Carrier
+	dir      scratch
+	inside   bool // this process is in the task's namespaces
+
+	trees    []Tree // of the latest move that this process has seen
+	cold     bool
+	network  Network
+	settings settingsWatch
+	rules    netrules.Rules // at the target, until they are applied
+	loopback bool           // it may be held
+	paths    claim
+
+	pages     []*pagePipes     // of each tree, at the source
+	memory    []*departure     // likewise
+	stages    []*precopy.Stage // of each tree, at the target
+	sleeps    []sleep          // that Resume is to carry on at the target
+	stops     [][]waitingStop  // likewise, for each tree
+	source    sourceClock
+	perfEvent *os.File
+}
+
+// NewPipeline returns the mover of a workload. It owns dir, which is in memory.
+func NewPipeline(dir string, w Workload, carriers ...Carrier) *Pipeline {
+	_, inside := w.(interface{ sharesNamespaces() })
+	return &Pipeline{workload: w, carriers: append([]Carrier{processor{}}, carriers...), dir: scratch(dir), inside: inside}
+}
+
+// Workload returns what the pipeline moves.
+func (p *Pipeline) Workload() Workload { return p.workload }
+
+// Root is the workload's.
+func (p *Pipeline) Root() int { return p.workload.Root() }
+
+// inNetwork runs f in the task's network namespace, where a program's supervisor is already.
+func (p *Pipeline) inNetwork(t mover.Task, f func() error) error {
+	if p.inside {
+		return f()
+	}
+	return mover.Enter(t.Namespace, f)
+}
+
+func (p *Pipeline) images(tree Tree) Images {
+	return Images{dir: scratch(p.dir.path("tree-" + tree.Name)), early: new(sync.WaitGroup), notice: func(string) {}}
+}
+
+// clearImages gives each tree an empty place for its images, with more of CRIU's settings.
+func (p *Pipeline) clearImages(settings string) error {
+	err := p.dir.clear()
+	for _, tree := range p.trees {
+		err = cmp.Or(err, checkName(tree.Name))
+		if err == nil {
+			err = p.images(tree).create(settings)
+		}
+	}
+	return err
+}
+
+// PrepareCheckpoint implements mover.Mover.
+func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) (err error) {
+	if p.trees, err = p.workload.Trees(ctx, t); err != nil {
+		return err
+	}
+	if p.cold = t.Cold; !p.cold {
+		if err := cmp.Or(p.check(t, p.trees, running), p.prepareDump()); err != nil {
+			return err
+		}
+		for i := range p.trees {
+			_ = p.trees[i].findWatches() // or it is stopped only once, and the freeze's checks meet that failure
+			p.trees[i].findDatabases()
+		}
+	}
+	if err := p.ready(t, func(tree *Tree) error { return p.workload.ReadyDump(ctx, t, *tree, p.images(*tree)) }); err != nil {
+		return err
+	}
+	description, err := p.workload.Describe(ctx, t)
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(preface).Encode(description); err != nil {
+		return err
+	}
+	out := newSender(preface)
+	if err := p.carry(out, func(c Carrier, to io.Writer) error { return c.SendAhead(ctx, p.trees, to) }); err != nil {
+		return err
+	} else if err := out.close(); err != nil {
+		return err
+	}
+	out = newSender(preface)
+	if err := copyInRounds(ctx, out, p.copiers()); err != nil {
+		return err
+	}
+	return out.close()
+}
+
+func (p *Pipeline) copiers() (all []copier) {
+	for _, c := range p.carriers {
+		if r, repeats := c.(Repeater); repeats {
+			all = append(all, copier{stream: carrierPrefix + c.Name(), round: func(ctx context.Context, to io.Writer, _ func(uint64)) (bool, error) {
+				return false, r.SendAgain(ctx, p.trees, to)
+			}})
+		}
+	}
+	for i, d := range p.memory {
+		all = append(all, d.copier(p.trees[i]))
+	}
+	return all
+}
+
+func (p *Pipeline) letGo() {
+	for _, c := range p.carriers {
+		if r, repeats := c.(Repeater); repeats {
+			r.LetGo()
+		}
+	}
+}
+
+func (p *Pipeline) prepareDump() error {
+	p.closePages()
+	loadFormats()
+	err := p.clearImages(dumpSettings)
+	for i := 0; i < len(p.trees) && err == nil; i++ {
+		p.pages = append(p.pages, &pagePipes{images: p.images(p.trees[i])})
+		p.memory = append(p.memory, &departure{Source: precopy.NewSource(p.trees[i].memoryLimit)})
+		err = p.pages[i].grow(pipesAhead)
+	}
+	return err
+}
+
+// ready visits all the trees of a live move at once.
+func (p *Pipeline) ready(t mover.Task, visit func(*Tree) error) error {
+	var jobs errgroup.Group
+	for i := 0; i < len(p.trees) && !t.Cold; i++ {
+		jobs.Go(func() error { return visit(&p.trees[i]) })
+	}
+	return jobs.Wait()
+}
+
+func (p *Pipeline) closePages() {
+	for _, pages := range p.pages {
+		pages.close()
+	}
+	for _, d := range p.memory {
+		d.Close()
+	}
+	for _, stage := range p.stages {
+		stage.Close()
+	}
+	p.pages, p.memory, p.stages = nil, nil, nil
+}
+
+// carry has every carrier send its stream, all at once.
+func (p *Pipeline) carry(out *sender, send func(Carrier, io.Writer) error) error {
+	var jobs errgroup.Group
+	for _, c := range p.carriers {
+		if _, forMemory := c.(processor); forMemory && p.cold {
+			continue
+		}
+		jobs.Go(func() error {
+			return out.stream(carrierPrefix+c.Name(), func(to io.Writer) error { return send(c, to) })
+		})
+	}
+	return jobs.Wait()
+}
+
+// Checkpoint implements mover.Mover.
+func (p *Pipeline) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
+	out := newSender(state)
+	sendRest := func() error {
+		return p.carry(out, func(c Carrier, to io.Writer) error { return c.Send(ctx, p.trees, to) })
+	}
+	if stopper, can := p.workload.(Stopper); can && p.cold {
+		p.letGo()
+		if err := stopper.Stop(ctx, t); err != nil {
+			return err
+		}
+		if err := sendRest(); err != nil {
+			return err
+		}
+	} else if err := p.freeze(ctx, t, out, sendRest); err != nil {
+		return err
+	}
+	return out.close()
+}
+
+func sleepsIn(found []omitted) (all []sleep) {
+	for _, o := range found {
+		all = append(all, o.Sleeps...)
+	}
+	return all
+}
+
+// PrepareRestore implements mover.Mover.
+func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
+	limited := &io.LimitedReader{R: preface, N: maxDescription}
+	head := bufio.NewReader(limited)
+	description, err := head.ReadBytes('\n')
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read the task's description: %w", err)
+	}
+	if p.trees, err = p.workload.Adopt(ctx, t, description); err != nil {
+		return err
+	}
+	if err := p.clearImages(restoreSettings); err != nil {
+		return err
+	}
+	for range p.trees {
+		p.stages = append(p.stages, new(precopy.Stage))
+	}
+	limited.N = math.MaxInt64
+	loadFormats()
+	if p.perfEvent = openPerfEvent(); !t.Cold {
+		loadProbes()
+	}
+	ahead := func(c Carrier, from io.Reader) error { return c.ReceiveAhead(ctx, p.trees, from) }
+	if err := p.receive(head, ahead); err != nil {
+		return err
+	}
+	if err := p.ready(t, func(tree *Tree) (err error) {
+		tree.restorer, err = p.workload.ReadyRestore(ctx, t, *tree, p.images(*tree))
+		return err
+	}); err != nil {
+		return err
+	}
+	for i, tree := range p.trees {
+		p.stages[i].Restorer = tree.restorer
+	}
+	return p.receive(head, ahead) // the rounds
+
+}
+
+// receive gives each arriving stream to its carrier, or keeps it among its tree's images.
+func (p *Pipeline) receive(from io.Reader, take func(Carrier, io.Reader) error) error {
+	in := sorter{carriers: map[string]func(io.Reader) error{}, images: map[string]Images{}}
+	in.carriers[rulesStream] = p.receiveRules
+	for _, c := range p.carriers {
+		in.carriers[carrierPrefix+c.Name()] = func(from io.Reader) error { return take(c, from) }
+	}
+	for i, tree := range p.trees {
+		in.carriers[memoryStream(tree)] = p.stages[i].Receive
+		in.images[imagePrefix(tree)] = p.images(tree)
+	}
+	err := in.receive(from)
+	p.source = in.source
+	return err
+}
+
+// Restore implements mover.Mover.
+func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
+	if len(p.stages) == 0 || p.trees[0].Root != 0 {
+		return errors.New("the restore was not prepared")
+	}
+	if !t.Cold { // whose new process would inherit it
+		defer hurry()()
+	}
+	if err := p.receive(state, func(c Carrier, from io.Reader) error { return c.Receive(ctx, p.trees, from) }); err != nil {
+		return err
+	}
+	stamp.At("target: received")
+	if loader, can := p.workload.(Loader); can && t.Cold {
+		return loader.Load(ctx, t)
+	} else if t.Cold {
+		return nil
+	}
+	found := make([]omitted, len(p.trees))
+	var ports []uint16
+	var files []socketFile
+	for i, tree := range p.trees {
+		if err := p.images(tree).readJSON(omittedName, &found[i]); err != nil {
+			return err
+		}
+		if found[i].Inventory == nil { // an agent of 0.6 passes such a task on
+			return ErrOldSupervisor
+		}
+		ports = append(ports, found[i].Loopback...)
+		for _, f := range found[i].Files {
+			f.Path = tree.socketPath(f)
+			files = append(files, f)
+		}
+	}
+	if err := p.paths.take(files, func(f socketFile) string { return f.Path }); err != nil {
+		return err
+	}
+	if len(ports) > 0 {
+		p.loopback = true
+		if err := p.inNetwork(t, func() error { return holdLoopback(ports) }); err != nil {
+			return err
+		}
+	}
+	var jobs errgroup.Group
+	for i := range p.trees {
+		jobs.Go(func() error { return p.restore(ctx, t, &p.trees[i], p.stages[i], found[i]) })
+	}
+	if err := errors.Join(jobs.Wait(), p.paths.noteMade()); err != nil {
+		return err
+	}
+	for i, tree := range p.trees { // only now, since one tree may serve another
+		if err := connectServices(tree, found[i].Services); err != nil {
+			return err
+		}
+	}
+	if err := p.applyRules(t); err != nil {
+		return err
+	}
+	for _, tree := range p.trees {
+		if err := dropNetworkNews(tree); err != nil {
+			return err
+		}
+	}
+	stamp.At("target: completed")
+	p.sleeps = sleepsIn(found)
+	for _, o := range found {
+		p.stops = append(p.stops, o.Stops)
+	}
+	return p.releaseLoopback(t)
+}
+
+// restore rebuilds one tree, and adds what its images omit.
+func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage *precopy.Stage, found omitted) error {
+	images := p.images(*tree)
+	connections := sync.OnceValues(func() (map[int][]reopening, error) { return readConnections(images) })
+	go func() { _, _ = connections() }()
+	if err := cmp.Or(followCgroups(images, found.CgroupFiles), freeTerminals(found.Terminals)); err != nil {
+		return err
+	}
+	if err := found.during(func() error {
+		return withMemory(ctx, stage, tree, images, func(ctx context.Context, images Images) error {
+			return withGhosts(tree, found.Ghosts, p.GhostNotes, func() (err error) {
+				tree.Root, err = p.workload.Restore(ctx, t, *tree, images)
+				return err
+			})
+		})
+	}, images, p.source); err != nil {
+		return err
+	}
+	stamp.At("target: restored")
+	lacking, err := connections()
+	if err != nil {
+		return err
+	}
+	complete := func() error { return found.complete(*tree, lacking) }
+	if len(found.Queues) == 0 {
+		return complete()
+	}
+	return p.inNetwork(t, complete)
+}
+
+// Resume implements mover.Mover.
+func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
+	stamp.At("resume")
+	if p.trees == nil && !t.Untouched { // the last supervisor died in a checkpoint
+		p.loopback = true
+	}
+	if err := p.releaseLoopback(t); err != nil {
+		return err
+	}
+	for _, d := range p.memory {
+		d.reveal()
+	}
+	sleeps, err := p.workload.mend(ctx, t)
+	if err != nil {
+		return err
+	}
+	sleeps, p.sleeps = append(sleeps, p.sleeps...), nil
+	resumeSleeps(sleeps)
+	if err := p.workload.Resume(ctx, t); err != nil {
+		return err
+	}
+	for i, stops := range p.stops {
+		repeatStops(p.trees[i].Root, stops)
+	}
+	p.stops = nil
+	return nil
+}
+
+func (p *Pipeline) releaseLoopback(t mover.Task) error {
+	if p.loopback {
+		if err := p.inNetwork(t, releaseLoopback); err != nil && !gone(err) {
+			return err
+		}
+	}
+	p.loopback = false
+	return nil
+}
+
+// Tidy frees what the last move held. It is for after Resume, which packets wait for.
+func (p *Pipeline) Tidy() error {
+	p.settings.close()
+	_ = p.perfEvent.Close()
+	p.closePages()
+	err := errors.Join(p.workload.Tidy(), p.dir.clear(), p.paths.keep())
+	for _, c := range p.carriers {
+		err = errors.Join(err, c.Keep())
+	}
+	return err
+}
+
+// Discard implements mover.Mover.
+func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
+	p.letGo()
+	if err := p.workload.Discard(ctx, t); err != nil {
+		return err
+	}
+	p.closePages()
+	err := errors.Join(p.releaseLoopback(t), p.paths.undo())
+	for _, c := range p.carriers {
+		err = errors.Join(err, c.Discard(t.Fate))
+	}
+	return err
+}

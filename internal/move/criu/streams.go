@@ -1,0 +1,220 @@
+package criu
+
+import (
+	"archive/tar"
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/linux/headroom"
+)
+
+// Many streams share a preface or a state. It is a tar archive, in which each entry is the next piece of the stream that
+// it names:
+//
+//	carrier/NAME     a carrier's stream
+//	tree/NAME/FILE   one of a tree's images
+//	FILE             the same, for the tree that has no name
+//	clock            the instant at which the next piece was written
+//	manifest.json    the end, which an archive that was cut short lacks
+const (
+	carrierPrefix = "carrier/"
+	clockName     = "clock"
+	endName       = "manifest.json"
+	pieceSize     = 256 << 10
+)
+
+func imagePrefix(tree Tree) string {
+	if tree.Name == "" {
+		return ""
+	}
+	return "tree/" + tree.Name + "/"
+}
+
+func checkName(name string) error {
+	if strings.ContainsAny(name, "/\x00") {
+		return fmt.Errorf("%.100q cannot name a container", name)
+	}
+	return nil
+}
+
+// A sender writes streams, any number at once.
+type sender struct {
+	mu      sync.Mutex
+	out     *bufio.Writer // joins small images to their headers
+	archive *tar.Writer
+	told    instant // the last that was sent
+}
+
+func newSender(to io.Writer) *sender {
+	out := bufio.NewWriterSize(to, 32<<10)
+	return &sender{out: out, archive: tar.NewWriter(out)}
+}
+
+var pieceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, pieceSize) }}
+
+// stream sends what write writes. The target hears of it even if that is nothing.
+func (s *sender) stream(name string, write func(io.Writer) error) error {
+	return s.flushable(name, func(to *stream) error { return write(to.Writer) })
+}
+
+// A stream is one that is being written.
+type stream struct {
+	*bufio.Writer
+	to *pieces
+}
+
+// flush passes on all that has been written, and returns how much that is.
+func (s *stream) flush() (uint64, error) {
+	if err := s.Flush(); err != nil {
+		return 0, err
+	}
+	s.to.mu.Lock()
+	defer s.to.mu.Unlock()
+	return s.to.sent, s.to.out.Flush()
+}
+
+func (s *sender) flushable(name string, write func(*stream) error) error {
+	to, buffer := &pieces{sender: s, name: name}, pieceBuffers.Get().(*bufio.Writer)
+	defer pieceBuffers.Put(buffer)
+	buffer.Reset(to)
+	if err := write(&stream{buffer, to}); err != nil {
+		return err
+	}
+	if err := buffer.Flush(); err != nil || to.begun {
+		return err
+	}
+	_, err := to.Write(nil)
+	return err
+}
+
+// close says that every stream is whole.
+func (s *sender) close() error {
+	return cmp.Or(s.archive.WriteHeader(&tar.Header{Name: endName}), s.archive.Close(), s.out.Flush())
+}
+
+// pieces makes an entry of each write.
+type pieces struct {
+	*sender
+	name  string
+	begun bool
+	sent  uint64
+}
+
+func (p *pieces) Write(b []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.begun, p.sent = true, p.sent+uint64(len(b))
+	if at := now(); time.Duration(at-p.told) > time.Millisecond {
+		p.told = at
+		if _, err := p.entry(clockName, at.append(nil)); err != nil {
+			return 0, err
+		}
+	}
+	return p.entry(p.name, b)
+}
+
+func (s *sender) entry(name string, b []byte) (int, error) {
+	if err := s.archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(b))}); err != nil {
+		return 0, err
+	}
+	return s.archive.Write(b)
+}
+
+// A sorter reads what a sender wrote.
+type sorter struct {
+	carriers map[string]func(io.Reader) error // by their streams' names
+	images   map[string]Images                // by their prefixes
+
+	source sourceClock
+	pipes  map[string]*io.PipeWriter // to the carriers that have begun
+	jobs   errgroup.Group
+}
+
+// receive returns once every carrier that it started has.
+func (r *sorter) receive(from io.Reader) error {
+	r.pipes = map[string]*io.PipeWriter{}
+	err := r.sort(tar.NewReader(headroom.MemoryGauge().Reader(bufio.NewReader(from))))
+	for _, pipe := range r.pipes {
+		_ = pipe.CloseWithError(err) // which never fails
+	}
+	return cmp.Or(err, r.jobs.Wait())
+}
+
+func (r *sorter) sort(archive *tar.Reader) error {
+	buffer := make([]byte, pieceSize)
+	for {
+		header, err := archive.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return errors.New("the state was cut short")
+		case err != nil:
+			return fmt.Errorf("read the state: %w", err)
+		case header.Typeflag != tar.TypeReg:
+			return fmt.Errorf("the state holds %.100q, which is no stream", header.Name)
+		case header.Name == endName:
+			if _, err := archive.Next(); !errors.Is(err, io.EOF) { // so that another can follow
+				return cmp.Or(err, errors.New("the state goes on after its end"))
+			}
+			return nil
+		case header.Name == clockName:
+			var theirs instant
+			if err = binary.Read(archive, binary.BigEndian, &theirs); err == nil {
+				r.source.hear(theirs, now())
+			}
+		case strings.HasPrefix(header.Name, "state for release 0.6/"): // an empty stream, by which 0.6 keeps a task from 0.5
+		case r.carriers[header.Name] != nil:
+			_, err = io.CopyBuffer(r.pipe(header.Name), archive, buffer)
+		default:
+			err = r.save(header.Name, archive, buffer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// pipe returns the way to a carrier, which it starts if need be.
+func (r *sorter) pipe(name string) io.Writer {
+	if r.pipes[name] == nil {
+		from, to := io.Pipe()
+		r.pipes[name] = to
+		r.jobs.Go(func() error {
+			err := r.carriers[name](from)
+			if err == nil {
+				_, err = io.Copy(io.Discard, from)
+			}
+			_ = from.CloseWithError(err) // which never fails
+			return err
+		})
+	}
+	return r.pipes[name]
+}
+
+// save adds a piece to an image.
+func (r *sorter) save(name string, piece io.Reader, buffer []byte) error {
+	prefix, file := path.Split(name)
+	images, known := r.images[prefix]
+	if !known {
+		return fmt.Errorf("the source sent %.100q, which this machine has no place for", name)
+	}
+	f, err := os.OpenFile(images.path(file), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyBuffer(struct{ io.Writer }{f}, piece, buffer)
+	if err := errors.Join(err, f.Close()); err != nil {
+		return fmt.Errorf("save %s: %w", file, err)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package precopy
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/trace"
+)
+
+// A userfault is a userfaultfd whose protection the kernel lifts by itself, at a page's first write.
+//
+// It hears of each mremap, which waits for that. Otherwise the kernel would unregister the area, and perhaps a neighbour,
+// and leave their pages marked as protected and yet writable.
+type userfault struct {
+	*os.File
+
+	mu    sync.Mutex // held from the reading of an event until it is noted
+	moved []Span
+}
+
+const userfaultFlags = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY, which needs no privilege and still shows the kernel's writes
+
+// openUserfault returns one for a process, which only that can open.
+func openUserfault(pid int) (*userfault, error) {
+	file, err := trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags)
+	u := &userfault{File: file}
+	if err == nil {
+		err = u.begin()
+	}
+	if err == nil {
+		err = u.listen()
+	}
+	return u, err
+}
+
+var checkTracking = sync.OnceValue(func() error {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultFlags, 0, 0)
+	err := error(errno)
+	if errno == 0 {
+		u := &userfault{File: os.NewFile(fd, "userfaultfd")}
+		err = errors.Join(u.begin(), u.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("copying ahead needs Linux 6.7, with userfaultfd: %w", err)
+	}
+	return nil
+})
+
+func (u *userfault) call(request uintptr, words ...uint64) error {
+	_, err := ioctl(u.File, request, &words[0])
+	return err
+}
+
+func (u *userfault) begin() error {
+	const api, version, remaps, unpopulated, asynchronous = 0xc018aa3f, 0xaa, 1 << 2, 1 << 13, 1 << 15
+	return u.call(api, version, remaps|unpopulated|asynchronous, 0)
+}
+
+// listen reads events until Close. The descriptor cannot be polled before begin.
+func (u *userfault) listen() error {
+	fd, err := unix.FcntlInt(u.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	err = errors.Join(u.Close(), unix.SetNonblock(fd, true))
+	u.File = os.NewFile(uintptr(fd), "userfaultfd")
+	raw, rawErr := u.SyscallConn()
+	if err := errors.Join(err, rawErr, u.SetDeadline(time.Time{})); err != nil { // which fails unless the runtime polls it
+		return err
+	}
+	go func() { _ = raw.Read(u.hear) }()
+	return nil
+}
+
+// hear notes the events that wait.
+func (u *userfault) hear(fd uintptr) (done bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for {
+		var event [1]struct{ _, _, to, size uint64 }
+		if _, err := unix.Read(int(fd), bytesOf(event[:])); err != nil {
+			return false
+		}
+		if u.moved = append(u.moved, Span{event[0].to, event[0].to + event[0].size}); len(u.moved)%4096 == 0 {
+			u.moved = setOf(u.moved...)
+		}
+	}
+}
+
+// takeMoved returns where pages have arrived since the last call, with marks that were made elsewhere.
+func (u *userfault) takeMoved() set {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	moved := setOf(u.moved...)
+	u.moved = nil
+	return moved
+}
+
+func (u *userfault) register(s Span) error {
+	const register, forWrites = 0xc020aa00, 2
+	return u.call(register, s.Start, s.Size(), forWrites, 0)
+}
+
+func (u *userfault) unprotect(s Span) error {
+	const writeProtect = 0xc018aa06
+	return u.call(writeProtect, s.Start, s.Size(), 0)
+}

@@ -1,0 +1,134 @@
+package tcpstate
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"perch.example/perch/internal/net/segment"
+)
+
+// Near a move, to a silent peer, when it opens or repeats itself, and while it recovers, the first maxKeptPerFlow bytes that a
+// connection has sent are kept until they are acknowledged.
+const maxKeptPerFlow, maxKept = 4 << 20, 32 << 20
+
+// unacked is what is kept of one connection, in the order of the segments' ends.
+type unacked struct {
+	segments []segment.Segment
+	size     int
+	acked    uint32    // the peer has all before this, which may lie inside a segment
+	since    time.Time // when the peer last acknowledged any of it, or the Watch resent it
+	repeats  int       // how often it has, since that acknowledgement
+	answered int       // its resends in a row that were acknowledged
+	doubts   int       // how often the socket has repeated itself, since then
+	troubled time.Time // when the socket last repeated itself, or sent to a silent peer
+	// unmeasured says that the socket had no round trip when it last stalled, as after a restore. It has one by the time
+	// that a full segment is acknowledged.
+	unmeasured bool
+	measuredBy uint32
+
+	lastHeader
+}
+
+// A lastHeader is the latest that a socket has sent, without its data.
+type lastHeader struct {
+	header     segment.Segment
+	headerSeen time.Time
+}
+
+// note takes a segment's header, unless u is nil or has one that acknowledges more. A SYN's acknowledges nothing.
+func (u *unacked) note(s segment.Segment) {
+	if u != nil && (u.header.Packet == nil || !u.header.Has(segment.ACK) || s.Has(segment.ACK) && !segment.Before(s.Ack(), u.header.Ack())) {
+		header := append(u.header.Packet[:0], s.Packet[:len(s.Packet)-len(s.Data())]...)
+		u.header, _ = segment.Parse(header)
+		u.headerSeen = time.Now()
+	}
+}
+
+// recovering reports whether u, which may be nil, was in trouble a moment ago. Its socket's timeout is then still long.
+func (u *unacked) recovering() bool { return u != nil && time.Since(u.troubled) < keepAfter }
+
+// slowAfterStall is how long a peer's connections are kept once a stall has ended. A socket has then either measured the stall
+// as a round trip or, without timestamps, kept its doubled timeout. It takes about 15 round trips to forget. All those to the
+// peer count, since not every repeat is noticed.
+const slowAfterStall = 15 * time.Second
+
+func (w *Watch) noteResumed(peer netip.Addr) {
+	put(&w.resumed, peer, time.Now())
+	w.tendLater()
+}
+
+func (w *Watch) hasResumed(peer netip.Addr) bool {
+	_, lately := w.resumed[peer]
+	return lately
+}
+
+// covers reports whether u, which may be nil, has that many sequence numbers without a gap.
+func (u *unacked) covers(n uint32) bool {
+	if u == nil || n == 0 {
+		return n == 0
+	}
+	end := u.segments[len(u.segments)-1].End()
+	start := end
+	for _, s := range slices.Backward(u.segments) {
+		if !segment.Before(s.End(), start) && segment.Before(s.Seq(), start) {
+			start = s.Seq()
+		}
+	}
+	return end-start >= n
+}
+
+func (w *Watch) keep(f flow, s segment.Segment) {
+	u := w.kept[f]
+	if u == nil {
+		u = &unacked{since: time.Now(), acked: s.Seq()}
+	}
+	if u.note(s); segment.Before(s.Seq(), u.acked) {
+		u.acked = s.Seq() // the socket knows best
+	}
+	// Only one that is sent again does not come last.
+	at := len(u.segments)
+	for at > 0 && !segment.Before(u.segments[at-1].End(), s.End()) {
+		at--
+	}
+	if at < len(u.segments) && !segment.Before(s.Seq(), u.segments[at].Seq()) {
+		return
+	}
+	if (at < len(u.segments) || u.size < maxKeptPerFlow) && w.keptSize < maxKept && w.kernel != nil {
+		u.segments = slices.Insert(u.segments, at, s.Clone())
+		u.size, w.keptSize = u.size+cost(s), w.keptSize+cost(s)
+		put(&w.kept, f, u)
+		w.tendLater()
+	}
+}
+
+func (w *Watch) acknowledge(f flow, s segment.Segment) {
+	u := w.kept[f]
+	if u == nil {
+		return
+	}
+	if s.Has(segment.ACK) && segment.Before(u.acked, s.Ack()) {
+		if u.repeats > 0 || u.doubts > 1 { // one may be only a loss probe
+			w.noteResumed(f.peer)
+		}
+		if u.repeats > 0 {
+			u.answered = min(u.answered+1, mostDoublings)
+		}
+		u.acked, u.since, u.repeats, u.doubts = s.Ack(), time.Now(), 0, 0
+	}
+	for s.Has(segment.ACK) && len(u.segments) > 0 && !segment.Before(s.Ack(), u.segments[0].End()) {
+		size := cost(u.segments[0])
+		u.size, w.keptSize = u.size-size, w.keptSize-size
+		u.segments[0], u.segments = segment.Segment{}, u.segments[1:]
+	}
+	if len(u.segments) == 0 || s.Has(segment.RST) {
+		w.release(f)
+	}
+}
+
+func (w *Watch) release(f flow) {
+	if u := w.kept[f]; u != nil {
+		w.keptSize -= u.size
+		delete(w.kept, f)
+	}
+}

@@ -1,0 +1,155 @@
+package kubelet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
+)
+
+// Nothing tells a probe from a command of kubectl exec, and no new probe runs while either is waited for. So the freeze
+// waits until one has run for longestProbe, and for an older one only execPatience.
+const execPatience, longestProbe = 800 * time.Millisecond, 30 * time.Second
+
+// gatePatience bounds the wait for perch-services, which stands in the gate while some probes over the network last.
+const gatePatience = 30 * time.Second
+
+// Quiesce is the last step before the freeze. It holds new execs back until Settle or Remove, and waits for those that run.
+func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
+	all, err := e.running(n)
+	if err != nil {
+		return err
+	} else if err := checkSubPathsStayed(n, all); err != nil {
+		return err
+	} else if err := pod.Machine.NoteTask(n.Attached, n.Task); err != nil {
+		return err
+	}
+	closing, stop := context.WithTimeoutCause(ctx, gatePatience, errors.New("a probe has not ended, or perch-services hangs"))
+	defer stop()
+	if err := pod.Machine.CloseGate(closing, n.Attached); err != nil {
+		return err
+	}
+	closed := time.Now()
+	for _, r := range all {
+		for began, err := checkNoExec(r); err != nil; began, err = checkNoExec(r) {
+			if time.Since(closed) > execPatience && time.Since(began) > longestProbe || !wait.For(ctx, 5*time.Millisecond) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkSubPathsStayed fails if one was renamed while the pod was copied.
+func checkSubPathsStayed(n *transit.Note, all []*wrapper.Record) error {
+	var now transit.Note
+	failed := fill(&now, all)
+	for _, c := range now.Containers {
+		if at := slices.IndexFunc(n.Containers, func(noted transit.Container) bool { return noted.Ref == c.Ref }); at >= 0 {
+			failed = errors.Join(failed, checkSubPaths(c.Name, c.SubPaths, n.Containers[at].SubPaths))
+		}
+	}
+	return failed
+}
+
+// processes lists those in a container's cgroup.
+func processes(r *wrapper.Record) (all []procfs.Proc, err error) {
+	groups, err := runc.CgroupsOf(r.Root())
+	if groups = groups.Mounted(); len(groups) == 0 {
+		return nil, err
+	}
+	at := slices.IndexFunc(groups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "freezer") })
+	text, err := os.ReadFile(groups[max(at, 0)].Dir() + "/cgroup.procs")
+	for field := range bytes.FieldsSeq(text) {
+		var pid int
+		_, _ = fmt.Sscan(string(field), &pid)
+		if p, err := procfs.NewProc(pid); err == nil { // or it has ended
+			all = append(all, p)
+		}
+	}
+	return all, err
+}
+
+// checkNoExec fails if one runs, and then says when it began.
+func checkNoExec(r *wrapper.Record) (time.Time, error) {
+	all, err := processes(r)
+	for _, p := range all {
+		stat, ended := p.Stat()
+		isParent := func(other procfs.Proc) bool { return other.PID == stat.PPID }
+		if ended == nil && !slices.ContainsFunc(all, isParent) && p.PID != r.Root() {
+			began, err := stat.StartTime()
+			return time.Unix(int64(began), 0), errors.Join(fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name), err)
+		}
+	}
+	return time.Time{}, err
+}
+
+// timed matches the directory in which kubelet keeps one version of a volume's files.
+var timed = regexp.MustCompile(`/\.\.\d{4}_\d\d_\d\d_[\d_.]+`)
+
+// checkNodeFilesUnused fails if a process holds a path that the twin's own volume lacks.
+func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
+	carried := n.Containers[len(all)-1].Shared
+	isCarried := func(version string) bool {
+		for _, dir := range carried {
+			if _, err := os.Stat(dir + version); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	for _, r := range all {
+		list, err := processes(r)
+		if err != nil {
+			return err
+		}
+		for _, p := range list {
+			paths, _ := p.FileDescriptorTargets() // it may have ended
+			dir, _ := p.Cwd()
+			for _, path := range append(paths, dir) {
+				if version := timed.FindString(path); version != "" && !strings.HasSuffix(path, " (deleted)") && !isCarried(version) {
+					return fmt.Errorf("container %s has %s open, and its twin gets that volume afresh; close it", r.Pod.Name, timed.ReplaceAllString(path, ""))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkSystemV fails if several containers would each restore the objects of the pod's IPC namespace.
+func checkSystemV(all []*wrapper.Record) error {
+	if len(all) <= 2 { // with the pause container
+		return nil
+	}
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", all[0].Root()))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return spare.Thread(func() error {
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		for _, kind := range []string{"msg", "sem", "shm"} {
+			if table, _ := os.ReadFile("/proc/sysvipc/" + kind); bytes.Count(table, []byte("\n")) > 1 { // a kernel may have none
+				return errors.New("the pod's containers share System V objects, which cannot be carried")
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,216 @@
+package podman
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/files"
+	"perch.example/perch/internal/runtime/transit"
+)
+
+type volume struct {
+	Name, Driver, Mountpoint, CreatedAt string
+	Labels, Options                     map[string]string
+	Anonymous                           bool
+}
+
+func volumeNames(n *transit.Note) (names []string) {
+	for _, v := range n.Volumes {
+		names = append(names, v.Name)
+	}
+	return names
+}
+
+func volumesOf(containers []container) (names []string) {
+	for _, c := range containers {
+		for _, m := range c.Mounts {
+			if m.Type == "volume" && !slices.Contains(names, m.Name) {
+				names = append(names, m.Name)
+			}
+		}
+	}
+	return names
+}
+
+// ownVolumes returns those that go with a task: plain directories of this machine. It fails if another container has one
+// of them too, since the two would part ways.
+func (e Engine) ownVolumes(ctx context.Context, members, others []container) (own []transit.Volume, err error) {
+	volumes, err := inspect[volume](ctx, e, "volume", volumesOf(members)...)
+	for _, v := range volumes {
+		if v.Driver != "local" || v.Options["device"] != "" && v.Options["type"] != "tmpfs" {
+			continue
+		}
+		if user := v.userAmong(others); user != "" { // the copying of files finds those that run
+			return nil, fmt.Errorf("container %s has the volume %s too, and would be left with a stale copy", user, v.Name)
+		}
+		own = append(own, transit.Volume{Name: v.Name, Created: v.CreatedAt})
+	}
+	return own, err
+}
+
+// userAmong names a container that mounts any of a volume, by its name or by a path.
+func (v volume) userAmong(containers []container) string {
+	dir := resolve(v.Mountpoint)
+	for _, c := range containers {
+		for _, m := range c.Mounts {
+			if m.Type == "volume" && m.Name == v.Name || m.Type == "bind" && strings.HasPrefix(resolve(m.Source)+"/", filepath.Dir(dir)+"/") {
+				return c.Name
+			}
+		}
+	}
+	return ""
+}
+
+// localDisks are the kinds of file system that no other machine can have.
+var localDisks = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */}
+
+// sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some or all of.
+func (c container) sharesLocalBind(other container, arriving bool) string {
+	for _, m := range c.Mounts {
+		within := func(o mount) bool {
+			return files.Mount{Source: resolve(o.Source), Dest: o.Destination, Writes: o.RW}.Reaches(resolve(m.Source), arriving)
+		}
+		if m.Type != "bind" || !m.RW || other.State.Status == "running" || !slices.ContainsFunc(other.Mounts, within) {
+			continue
+		}
+		var disk unix.Statfs_t
+		if unix.Statfs(m.Source, &disk) == nil && slices.Contains(localDisks, disk.Type) {
+			return m.Source
+		}
+	}
+	return ""
+}
+
+// checkBinds fails if files would arrive in a directory that a stopped container of this machine has.
+func (e Engine) checkBinds(ctx context.Context, n *transit.Note, arriving []record) error {
+	var task container
+	for _, r := range arriving {
+		task.Mounts = append(task.Mounts, r.Mounts...)
+	}
+	if !slices.ContainsFunc(task.Mounts, func(m mount) bool { return m.Type == "bind" }) {
+		return nil
+	}
+	others, err := e.others(ctx, n)
+	for _, other := range others {
+		if dir := task.sharesLocalBind(other, true); dir != "" {
+			return fmt.Errorf("the target's container %s mounts %s too", other.Name, dir)
+		}
+	}
+	return err
+}
+
+func resolve(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+// createVolume leaves an anonymous one to the restore, which alone can make it so.
+func (e Engine) createVolume(ctx context.Context, v volume, token string) error {
+	if v.Anonymous {
+		return nil
+	}
+	args := append([]string{"volume", "create"}, labelFlags(v.Labels, token)...)
+	for _, key := range []string{"type", "device", "o"} { // Podman derives the others from these
+		if value := v.Options[key]; value != "" {
+			args = append(args, fmt.Sprintf("--opt=%s=%s", key, value))
+		}
+	}
+	return e.do(ctx, append(args, v.Name)...)
+}
+
+// firstUser names the container of useVolumesOnce.
+func firstUser(n *transit.Note) string { return n.Token + "-volumes" }
+
+// useVolumesOnce has Podman set the new volumes' owners and modes before their files arrive. It does that at a volume's
+// first start, which a restore is not. So a container with no program fails to start with them.
+func (e Engine) useVolumesOnce(ctx context.Context, n *transit.Note, r records) error {
+	const cannotRun, notFound = 126, 127
+	if len(r.Volumes) == 0 || len(r.Images) == 0 {
+		return nil
+	}
+	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--user=0", "--entrypoint=/proc/perch-runc/none"}
+	for i, v := range r.Volumes {
+		args = append(args, fmt.Sprintf("--volume=%s:/perch-volume-%d", v.Name, i))
+	}
+	err := e.do(ctx, append(args, "--", r.Images[0].ID)...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && (exit.ExitCode() == notFound || exit.ExitCode() == cannotRun) {
+		err = nil
+	}
+	return errors.Join(err, e.remove(ctx, firstUser(n)))
+}
+
+// keepAnonymous returns a container's record with its anonymous volumes marked, since they have names by now.
+func keepAnonymous(dump map[string]json.RawMessage, volumes []volume) (_ []byte, err error) {
+	const key = "namedVolumes"
+	var mounts []map[string]any
+	if dump[key] == nil {
+		return json.Marshal(dump)
+	} else if err := json.Unmarshal(dump[key], &mounts); err != nil {
+		return nil, err
+	}
+	for _, m := range mounts {
+		if slices.ContainsFunc(volumes, func(v volume) bool { return v.Anonymous && m["volumeName"] == v.Name }) {
+			m["setAnonymous"] = true
+		}
+	}
+	if dump[key], err = json.Marshal(mounts); err != nil {
+		return nil, err
+	}
+	return json.Marshal(dump)
+}
+
+func labelFlags(labels map[string]string, token string) (flags []string) {
+	for key, value := range labels {
+		if key != transit.Label {
+			flags = append(flags, "--label="+key+"="+value)
+		}
+	}
+	return append(flags, "--label="+transit.Label+"="+token)
+}
+
+// removeVolumes spares one that has taken the name of the note's, and one that another has begun to use.
+func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
+	if len(n.Volumes) == 0 {
+		return nil
+	} else if err := e.remove(ctx, firstUser(n)); err != nil {
+		return err
+	}
+	others, err := e.others(ctx, n)
+	if err != nil {
+		return err
+	}
+	for _, noted := range n.Volumes {
+		found, err := inspect[volume](ctx, e, "volume", noted.Name)
+		if err != nil {
+			if exists, unknown := e.has(ctx, "volume", noted.Name); exists || unknown != nil {
+				return err
+			}
+			continue
+		}
+		v := found[0]
+		if v.Name != noted.Name { // which has gone, and Podman took for the beginning of another's
+			continue
+		}
+		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(others) != "" {
+			continue
+		}
+		user, err := files.UsedByOthers(n.Machine, v.Mountpoint)
+		if err == nil && user == "" {
+			err = e.do(ctx, "volume", "rm", v.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
