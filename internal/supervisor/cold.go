@@ -63,8 +63,9 @@ func (p *program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 
 // Restore implements criu.Workload. CRIU runs among the program's processes, and what it does to files is not their doing.
 func (p *program) Restore(ctx context.Context, t mover.Task, tree criu.Tree, images criu.Images) (root int, err error) {
-	p.supervisor.recorder.Restoring(func() { root, err = p.Program.Restore(ctx, t, tree, images) })
-	return root, err
+	p.supervisor.recorder.SetRestoring(true)
+	defer p.supervisor.recorder.SetRestoring(false)
+	return p.Program.Restore(ctx, t, tree, images)
 }
 
 // Load implements criu.Loader.

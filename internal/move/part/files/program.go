@@ -121,7 +121,7 @@ func (h history) use(path string) use {
 
 // addHolds adds the files that the program has open, and its working directories.
 func (p *pass) addHolds(h history, holds []hold) {
-	input, _ := fstat(os.Stdin) // which a restore replaces
+	input := p.task.Recorder.stdio(unix.Stdin) // which a restore replaces
 	for _, held := range holds {
 		there, err := lstat(held.path)
 		mount := p.mounts.of(there)

@@ -237,7 +237,9 @@ func TestARecordHasNeitherARestoresDoingsNorADirectoryThatWas(t *testing.T) {
 	must(t, m.step(true))
 	m.commit(t)
 	p.at = m.to
-	p.at.task.Recorder.Restoring(func() { shell(t, fill(t, p.common+"/package"), "echo >ghost; rm ghost") })
+	p.at.task.Recorder.SetRestoring(true)
+	shell(t, fill(t, p.common+"/package"), "echo >ghost; rm ghost")
+	p.at.task.Recorder.SetRestoring(false)
 	must(t, p.move("c"))
 	p.expect("c", "report", "packed")
 }

@@ -55,6 +55,8 @@ type Recorder struct {
 	proc   *os.File // the machine's procfs
 	events *os.File // nil if the kernel gave none
 	self   int32
+	// remote is set if this is a mover's stand-in for the real recorder, and records nothing itself.
+	remote *remoteRecorder
 
 	socket   string // its name, which no other has had
 	listener *net.UnixListener
@@ -72,6 +74,7 @@ type Recorder struct {
 	streaks   map[fileName]streak
 	muting    map[[8]byte]*backoff // by file system
 	restoring bool
+	mover     int32 // the process whose doings are left out too, or zero
 	// looked is a time at which there were no other mounts. It is zero before the program can run.
 	looked time.Time
 }
@@ -87,7 +90,8 @@ type watchedMount struct {
 	system [8]byte
 	// blind says why it is not watched.
 	blind error
-	// doubt is set if it came while the program ran.
+	// gap and doubt are set if it came while the program ran.
+	gap   gap
 	doubt func() error
 }
 
@@ -146,17 +150,12 @@ func Record(dir, task string) (*Recorder, error) {
 	return r, r.serve()
 }
 
-// Restoring leaves out what is done to files while restore runs, in which the program must run no code of its own.
-func (r *Recorder) Restoring(restore func()) {
-	set := func(restoring bool) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.drain()
-		r.restoring = restoring
-	}
-	set(true)
-	defer set(false)
-	restore()
+// SetRestoring leaves out all that is done to files during a restore, in which the program must run no code of its own.
+func (r *Recorder) SetRestoring(restoring bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drain()
+	r.restoring = restoring
 }
 
 // machineProc returns the procfs that shows all the machine's processes.
@@ -235,7 +234,8 @@ func (r *Recorder) watch(table mountTable) {
 		looked, late := r.looked, !r.looked.IsZero() && !isReadOnly(info) && info.FSType != "overlay" && !hears(old, info)
 		marked := func() {
 			if late {
-				m.doubt = gap{looked, time.Now()}.doubt(info.Mountpoint)
+				m.gap = gap{looked, time.Now()}
+				m.doubt = m.gap.doubt(info.Mountpoint)
 			}
 		}
 		if r.mounts[key] = m; !isRemote(info) {
@@ -351,7 +351,7 @@ func (r *Recorder) take(event []byte, now time.Time) {
 	if mask&unix.FAN_Q_OVERFLOW != 0 {
 		r.broken = errors.New("the kernel dropped some of its events")
 	}
-	ours, written := pid != 0 && pid != r.self && !r.restoring, mask&unix.FAN_MODIFY != 0
+	ours, written := pid != 0 && pid != r.self && pid != r.mover && !r.restoring, mask&unix.FAN_MODIFY != 0
 	named := mask&(unix.FAN_CREATE|unix.FAN_MOVED_TO) != 0 && !r.restoring
 	if !ours && !written && !named {
 		return
@@ -530,7 +530,7 @@ func (d *dirRecord) prune(paths []string) (doomed int) {
 	return doomed
 }
 
-// A history is what a program has done to files so far.
+// A history is what a program has done to files so far. It reaches a mover as a [UseRecord].
 type history struct {
 	volumes Volumes
 	// dirs has the names in each directory, by every path that leads there.
@@ -557,6 +557,9 @@ func (r *Recorder) snapshot() (history, error) {
 
 // heard is a snapshot that does not look into late mounts.
 func (r *Recorder) heard() (h history, err error) {
+	if r.remote != nil {
+		return r.remote.heard()
+	}
 	if err := r.watchAll(); err != nil {
 		return h, err
 	}
@@ -609,6 +612,9 @@ func (r *Recorder) inherit(notes map[string]map[string]use) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.remote != nil {
+		return r.remote.inherit(r.volumes, notes)
+	}
 	r.drain() // of the events by which its files arrived
 	for dir, names := range notes {
 		handle, mount, err := unix.NameToHandleAt(atCwd, dir, 0)

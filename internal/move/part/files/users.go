@@ -228,10 +228,10 @@ func (u *users) look(task []int, frozen bool, due func(key string) bool) (err er
 		}
 	}
 	if r := u.task.Recorder; r != nil {
-		for _, given := range []*os.File{os.Stdin, os.Stdout, os.Stderr} { // which `perch run` holds too
-			if s, _ := fstat(given); s.isPipe() {
+		for _, given := range []int{unix.Stdin, unix.Stdout, unix.Stderr} { // which `perch run` holds too
+			if s := r.stdio(given); s.isPipe() {
 				delete(u.holders, s.id())
-			} else if given != os.Stdin {
+			} else if given != unix.Stdin {
 				delete(u.writers, s.id())
 			}
 		}

@@ -1,0 +1,172 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+)
+
+// A program's recorder lives in its process 1, and its mover is another process, perhaps of a later release. This file
+// has what passes between the two. Fields may be added to those types, but none may change its name or meaning.
+
+// A RecorderLink reaches the recorder of another process. Its methods return what the [Recorder]'s of the same names do.
+type RecorderLink interface {
+	Identity() (RecorderIdentity, error)
+	Export() (UseRecord, error)
+	Import(UseRecord) error
+}
+
+// A RecorderIdentity is what never changes of a recorder.
+type RecorderIdentity struct {
+	Machine, Task, Socket string
+	// PID is the recorder's process, and ProcFD is that process's descriptor of the machine's procfs.
+	PID, ProcFD int
+}
+
+// A UseRecord is a history, as it passes between processes.
+type UseRecord struct {
+	Volumes  Volumes
+	Dirs     map[string]DirUse
+	Settings map[string][]string
+	Blind    []BlindMount
+	Late     []LateMount
+}
+
+// A DirUse has the bits of what a program has done to each name in a directory.
+type DirUse struct {
+	Names           map[string]use
+	Common, Systems bool
+}
+
+// A BlindMount could not be watched.
+type BlindMount struct {
+	Mount mountinfo.Info
+	Why   string
+}
+
+// A LateMount was not watched between two times.
+type LateMount struct {
+	Mount    mountinfo.Info
+	From, To time.Time
+}
+
+// Identity returns what a mover needs to know of the recorder.
+func (r *Recorder) Identity() (RecorderIdentity, error) {
+	return RecorderIdentity{Machine: r.dir, Task: r.task, Socket: r.socket, PID: os.Getpid(), ProcFD: int(r.proc.Fd())}, nil
+}
+
+// Export returns what the program has done to files so far.
+func (r *Recorder) Export() (UseRecord, error) {
+	h, err := r.heard()
+	if err != nil {
+		return UseRecord{}, err
+	}
+	record := UseRecord{Volumes: h.volumes, Dirs: map[string]DirUse{}, Settings: h.settings}
+	for path, d := range h.dirs {
+		record.Dirs[path] = DirUse{Names: d.names, Common: d.common, Systems: d.systems}
+	}
+	for _, m := range h.blind {
+		record.Blind = append(record.Blind, BlindMount{Mount: *m.Info, Why: m.blind.Error()})
+	}
+	for _, m := range h.late {
+		record.Late = append(record.Late, LateMount{Mount: *m.Info, From: m.gap.from, To: m.gap.to})
+	}
+	return record, nil
+}
+
+// Import adds the volumes and the uses that a program has brought from another machine.
+func (r *Recorder) Import(record UseRecord) error {
+	notes := map[string]map[string]use{}
+	for path, d := range record.Dirs {
+		notes[path] = d.Names
+	}
+	r.Declare(record.Volumes)
+	return r.inherit(notes)
+}
+
+// ExcludeMover leaves out what the process with an id does from now on, in the place of the last such process. Zero
+// excludes none.
+func (r *Recorder) ExcludeMover(pid int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drain()
+	r.mover = int32(pid)
+}
+
+// RemoteRecorder returns a recorder for a [Task] that only passes questions on. The caller must be in the PID and mount
+// namespaces of the real recorder, which must exclude the caller.
+func RemoteRecorder(link RecorderLink) (*Recorder, error) {
+	id, err := link.Identity()
+	if err != nil {
+		return nil, err
+	}
+	remote := &remoteRecorder{link: link, process: fmt.Sprint("/proc/", id.PID), doubts: map[string]func() error{}}
+	proc, err := os.Open(fmt.Sprint(remote.process, "/fd/", id.ProcFD))
+	if err != nil {
+		return nil, fmt.Errorf("open the machine's procfs: %w", err)
+	}
+	return &Recorder{dir: id.Machine, task: id.Task, socket: id.Socket, proc: proc, remote: remote}, nil
+}
+
+// A remoteRecorder is the mover's end of a link.
+type remoteRecorder struct {
+	link    RecorderLink
+	process string // the real recorder's directory in /proc
+
+	mu     sync.Mutex
+	doubts map[string]func() error // by late mount and gap, so that a move walks each mount only once
+}
+
+func (r *remoteRecorder) heard() (history, error) {
+	h := history{dirs: map[string]usedDir{}}
+	record, err := r.link.Export()
+	if err != nil {
+		return h, fmt.Errorf("ask the program's supervisor which files it has used: %w", err)
+	}
+	h.volumes, h.settings = record.Volumes, record.Settings
+	for path, d := range record.Dirs {
+		if d.Names == nil { // an empty map arrives as nil, and the sender adds to it
+			d.Names = map[string]use{}
+		}
+		h.dirs[path] = usedDir{names: d.Names, common: d.Common, systems: d.Systems}
+	}
+	for _, m := range record.Blind {
+		h.blind = append(h.blind, watchedMount{Info: &m.Mount, blind: errors.New(m.Why)})
+	}
+	for _, m := range record.Late {
+		h.late = append(h.late, watchedMount{Info: &m.Mount, doubt: r.doubt(m)})
+	}
+	return h, nil
+}
+
+func (r *remoteRecorder) doubt(m LateMount) func() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := fmt.Sprint(m.From.UnixNano(), m.To.UnixNano(), m.Mount.Mountpoint)
+	if r.doubts[key] == nil {
+		r.doubts[key] = gap{m.From, m.To}.doubt(m.Mount.Mountpoint)
+	}
+	return r.doubts[key]
+}
+
+func (r *remoteRecorder) inherit(volumes Volumes, notes map[string]map[string]use) error {
+	record := UseRecord{Volumes: volumes, Dirs: map[string]DirUse{}}
+	for path, names := range notes {
+		record.Dirs[path] = DirUse{Names: names}
+	}
+	return r.link.Import(record)
+}
+
+// stdio returns the input, output or errors of the program's supervisor, or a zero status if that is closed.
+func (r *Recorder) stdio(fd int) status {
+	process := "/proc/self"
+	if r.remote != nil {
+		process = r.remote.process
+	}
+	s, _ := stat(fmt.Sprint(process, "/fd/", fd))
+	return s
+}

@@ -1,0 +1,56 @@
+package files
+
+import (
+	"bytes"
+	"encoding/gob"
+	"testing"
+)
+
+// A gobLink passes records as a supervisor's socket does.
+type gobLink struct{ *Recorder }
+
+func throughGob(sent UseRecord) (received UseRecord, err error) {
+	var wire bytes.Buffer
+	if err := gob.NewEncoder(&wire).Encode(sent); err != nil {
+		return received, err
+	}
+	err = gob.NewDecoder(&wire).Decode(&received)
+	return received, err
+}
+
+func (l gobLink) Export() (UseRecord, error) {
+	record, err := l.Recorder.Export()
+	if err != nil {
+		return record, err
+	}
+	return throughGob(record)
+}
+
+func (l gobLink) Import(sent UseRecord) error {
+	record, err := throughGob(sent)
+	if err != nil {
+		return err
+	}
+	return l.Recorder.Import(record)
+}
+
+func TestAMoverInAnotherProcessCarriesWhatTheRecorderHasHeard(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "volume", "volume/unopened", "kept")
+	remote := func(s *site) *site {
+		r, err := RemoteRecorder(gobLink{s.task.Recorder})
+		must(t, err)
+		mover := *s
+		mover.task.Recorder = r
+		return &mover
+	}
+	p.run(`printf mine >"$(printf 'not\377text')"`)
+	for _, machine := range []string{"b", "c"} { // the second move knows only what the first has brought
+		to := p.site(machine)
+		must(t, carry(t, remote(p.at), remote(to)))
+		p.at = to
+		p.expect(machine, "not\377text", "mine", "volume/unopened", "kept")
+	}
+}
