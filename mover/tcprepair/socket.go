@@ -3,6 +3,10 @@
 // needs CAP_NET_ADMIN, CAP_NET_RAW and Linux 5.15.
 //
 // What a socket has sent is restored as sent. The agents see to it that the peer gets it.
+//
+// Urgent data is not carried. [Dump] fails for a socket that has received some, but no call shows that a socket has some
+// to send, and the agent can tell only from packets. So a program that sends with MSG_OOB must not dump that socket
+// until SIOCOUTQ is zero.
 package tcprepair
 
 import (

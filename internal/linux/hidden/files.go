@@ -228,6 +228,15 @@ func (f File) Unreported() (unix.Errno, error) {
 	return unix.Errno(errno), f.err
 }
 
+var urgentEnd, oldestUnacked = memberOf("tcp_sock", "snd_up"), memberOf("tcp_sock", "snd_una")
+
+// SendsUrgent reports whether a TCP socket has an urgent byte that its peer has yet to acknowledge.
+func (f File) SendsUrgent() (bool, error) {
+	socket := f.inet()
+	ahead := int32(f.read(socket, urgentEnd) - f.read(socket, oldestUnacked))
+	return ahead > 0, f.err
+}
+
 // Groups returns a socket's, with the latest of each family first.
 func (f File) Groups() (all []Group, _ error) {
 	socket := f.inet()

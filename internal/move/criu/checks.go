@@ -22,8 +22,6 @@ const (
 	held
 	// dumping is beside the dump, when nothing runs. It is for slow checks of what CRIU does not touch.
 	dumping
-	// dumped is after the dump, when nothing runs.
-	dumped
 )
 
 // A check finds something that a move would lose, or that would make it fail. It changes nothing that the task can see.
@@ -91,12 +89,6 @@ var checks = []check{
 	}},
 	{at: dumping, network: (*Pipeline).checkSettings},
 	{at: held, tree: checkWatchesBeforeDump},
-	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
-		if !p.loopback {
-			return nil
-		}
-		return checkHeldLoopback()
-	}},
 }
 
 // ofProgram limits a check to a program, whose namespaces are the caller's.

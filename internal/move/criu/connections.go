@@ -172,8 +172,9 @@ func descriptorFlags(info []byte) (uint64, error) {
 }
 
 // sendConnections writes their image. Each is in repair mode for a moment, so the tree must stay stopped whatever becomes of CRIU.
-func sendConnections(all []taken, settings Settings, to io.Writer) error {
-	usual := settings.usual(slices.DeleteFunc(slices.Concat(omittedOptions, criusOptions, connected), func(o option) bool { return o.Level == unix.IPPROTO_UDP }))
+func sendConnections(tree Tree, all []taken, to io.Writer) error {
+	view := &hiddenView{tree: tree}
+	usual := tree.settings.usual(slices.DeleteFunc(slices.Concat(omittedOptions, criusOptions, connected), func(o option) bool { return o.Level == unix.IPPROTO_UDP }))
 	for _, t := range all {
 		infos, err := os.Open(procPath(t.connections[0].pid, "fdinfo"))
 		if err != nil {
@@ -187,6 +188,9 @@ func sendConnections(all []taken, settings Settings, to io.Writer) error {
 				image, err = d.appendHead(image, connectionKind, info)
 			}
 			if err != nil {
+				return nil, err
+			}
+			if err := checkSendsNoUrgent(view, d, fd); err != nil {
 				return nil, err
 			}
 			return appendConnection(image, fd, usual)

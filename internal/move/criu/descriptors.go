@@ -32,6 +32,7 @@ type descriptors struct {
 	sets     []descriptor           // that have been looked at for Spent
 	root     int                    // the tree's first process
 	listed   bool                   // by checkUnsigned
+	view     *hiddenView            // of the tree
 	unseen   int                    // what the task's Unix sockets are charged, less the charge for the messages that they show
 
 	datagrams, datagramBytes int // that have been looked at for Queues
@@ -191,7 +192,7 @@ func borrowEach[R any](all []descriptor, add func(d descriptor, fd int, results 
 // inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
 // input is the name of a pipe that stays behind, or empty.
 func inspect(ctx context.Context, tree Tree, input string) (found descriptors, err error) {
-	found.root, found.settings = tree.Root, tree.settings
+	found.root, found.settings, found.view = tree.Root, tree.settings, &hiddenView{tree: tree}
 	seen := map[string]bool{}
 	err = eachDescriptor(tree, func(d descriptor) error {
 		switch {
@@ -210,7 +211,12 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 			return d.borrow(found.Timers[len(found.Timers)-1].read)
 		case d.isSocket() && !seen[d.name]:
 			seen[d.name] = true
-			return d.borrow(func(fd int) error { return found.add(fd, d.process.ownID, d.number) })
+			return d.borrow(func(fd int) error {
+				if err := checkSendsNoUrgent(found.view, d, fd); err != nil {
+					return err
+				}
+				return found.add(fd, d.process.ownID, d.number)
+			})
 		}
 		return nil
 	})
@@ -322,6 +328,32 @@ func checkStream(fd int) error {
 		return err
 	}
 	return nil
+}
+
+// checkSendsNoUrgent fails if a socket has an urgent byte to send, which a restore would make an ordinary one.
+// No call shows that, and the socket's packets need not, so it is read from the kernel. fd is a copy of d.
+func checkSendsNoUrgent(view *hiddenView, d descriptor, fd int) error {
+	if queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ); queued == 0 { // The call fails for a socket that has no queue.
+		return nil
+	}
+	if isTCP, err := speaksTCP(fd); err != nil || !isTCP {
+		return err
+	}
+	urgent, err := view.of(d.pid).File(d.number).SendsUrgent()
+	if urgent {
+		return errors.New("a connection has urgent data on its way")
+	}
+	return errors.Join(view.err, err)
+}
+
+// speaksTCP is false for a raw socket of that protocol, and for one of another family whose protocol has the same number.
+func speaksTCP(fd int) (bool, error) {
+	kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+	if err != nil || kind != unix.SOCK_STREAM {
+		return false, os.NewSyscallError("getsockopt", err)
+	}
+	protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
+	return protocol == unix.IPPROTO_TCP, os.NewSyscallError("getsockopt", err)
 }
 
 // loopbackPorts returns both of a connection over loopback, and none for any other socket.

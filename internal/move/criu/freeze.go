@@ -56,9 +56,6 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 	}
 	err := dumps.Wait()
 	if err == nil {
-		err = p.check(t, p.trees, dumped)
-	}
-	if err == nil {
 		err = p.sendRules(t, out)
 	}
 	stamp.At("source: checked")
@@ -168,6 +165,6 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 func (f *freeze) sendConnections(tree Tree, all []taken) {
 	f.jobs.Go(func() error {
 		defer stamp.At("source: connections sent")
-		return f.out.stream(imagePrefix(tree)+connectionsName, func(to io.Writer) error { return sendConnections(all, tree.settings, to) })
+		return f.out.stream(imagePrefix(tree)+connectionsName, func(to io.Writer) error { return sendConnections(tree, all, to) })
 	})
 }

@@ -3,7 +3,6 @@ package criu
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -38,8 +37,8 @@ func loops(own, peer netip.Addr) bool {
 
 // An endpoint is one end of a connection.
 type endpoint struct {
-	own, peer           netip.AddrPort
-	sending, connecting bool
+	own, peer  netip.AddrPort
+	connecting bool
 }
 
 // eachConnection visits those that processes have.
@@ -53,11 +52,11 @@ func eachConnection(visit func(endpoint) error) error {
 			ip, _ := netip.AddrFromSlice(address)
 			return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(port))
 		}
-		state, queued, inode := m[1], binary.NativeEndian.Uint32(m[60:]), binary.NativeEndian.Uint32(m[68:])
+		state, inode := m[1], binary.NativeEndian.Uint32(m[68:])
 		if inode == 0 {
 			return nil
 		}
-		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), queued > 0, state == netlink.TCP_SYN_SENT})
+		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), state == netlink.TCP_SYN_SENT})
 	})
 }
 
@@ -80,25 +79,6 @@ func holdBusyLoopback() (held bool, err error) {
 		ports = append(ports, l.own.Port(), l.peer.Port())
 	}
 	return len(ports) > 0, cmp.Or(err, holdLoopback(ports))
-}
-
-// checkHeldLoopback fails if a held connection has urgent data to send, which CRIU would restore as ordinary. Only the
-// socket's packets show that, so each is made to send one, which the hold counts.
-func checkHeldLoopback() error {
-	all, err := listLoops()
-	if all = slices.DeleteFunc(all, func(l endpoint) bool { return !l.sending }); err != nil || len(all) == 0 {
-		return err
-	}
-	if err := provoke(all); err != nil {
-		return fmt.Errorf("ask the connections over loopback for their state: %w", err)
-	}
-	rules, err := new(nftables.Conn).GetRules(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable}, &nftables.Chain{Name: holdChain})
-	for _, r := range rules {
-		if urgent, ok := r.Exprs[len(r.Exprs)-1].(*expr.Counter); ok && urgent.Packets > 0 {
-			return errors.New("a connection within the task has urgent data on its way")
-		}
-	}
-	return err
 }
 
 // provoke makes each of some sockets send an acknowledgement.
@@ -160,13 +140,6 @@ func holdLoopback(ports []uint16) error {
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
 		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
 	}
-	const flagsAt = 13
-	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(held, []expr.Any{
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1, DestRegister: 1},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{byte(segment.URG)}, Xor: []byte{0}},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0}},
-		&expr.Counter{},
-	})})
 	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(held, &expr.Verdict{Kind: expr.VerdictDrop})})
 	if err == nil {
 		err = c.Flush()

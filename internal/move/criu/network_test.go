@@ -130,10 +130,19 @@ func TestUrgentDataOverLoopbackIsRefused(t *testing.T) {
 			must(0, errors.Join(b.SetReadBuffer(1<<14), b.CloseWrite(), unix.SetsockoptInt(int(file.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 1<<20)))
 			must(a.Write(make([]byte, 300_000)))
 			must(holdBusyLoopback())
-			must(0, checkHeldLoopback())
+			pid := holder(t, file)
+			must(inspect(t.Context(), Tree{Root: pid}, ""))
 			must(0, unix.Send(int(file.Fd()), []byte("!"), unix.MSG_OOB))
-			if err := checkHeldLoopback(); err == nil || !strings.Contains(err.Error(), "urgent") {
-				t.Errorf("at %s, the check gave %v", at, err)
+			refuses(t, pid, "", "urgent data on its way")
+			// No packet shows the byte once a timer has fired during a dump, which setting TCP_NODELAY imitates.
+			const sendQueue = 2
+			for _, o := range [][2]int{{unix.TCP_REPAIR, 1}, {unix.TCP_REPAIR_QUEUE, sendQueue}, {unix.TCP_NODELAY, 1}, {unix.TCP_REPAIR, 0}} {
+				must(0, unix.SetsockoptInt(int(file.Fd()), unix.SOL_TCP, o[0], o[1]))
+			}
+			refuses(t, pid, "", "urgent data on its way")
+			err := sendConnections(Tree{Root: pid}, []taken{{connections: []descriptor{{pid: pid, number: 3, process: &status{}}}}}, io.Discard)
+			if err == nil || !strings.Contains(err.Error(), "urgent data on its way") {
+				t.Errorf("at %s, taking it from CRIU gave %v", at, err)
 			}
 		})
 	}

@@ -44,7 +44,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Affinities, errs[2] = readAffinities(tree)
 	o.Code, errs[3] = readFirstCode(tree)
 	o.Open, errs[4] = readOpenFiles(tree)
-	view := &hiddenView{tree: tree}
+	view := o.view
 	o.Inventory, errs[5] = readInventory(tree, view)
 	o.Semaphores, errs[6] = readSemaphores(tree, view)
 	o.Told, errs[7] = readTold(o.sets, view)

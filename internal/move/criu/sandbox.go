@@ -41,18 +41,17 @@ func hiddenThreads(pid int) (map[int]hidden.Thread, error) {
 	return probe.Threads()
 }
 
-// A hiddenView reads a tree's threads when one is first asked for.
+// A hiddenView reads a tree's threads when one is first asked for. It is safe for concurrent use.
 type hiddenView struct {
 	tree    Tree
+	once    sync.Once
 	threads map[int]hidden.Thread
 	err     error
 }
 
 // of returns a thread that has nothing if that has gone, or if err is set.
 func (v *hiddenView) of(tid int) hidden.Thread {
-	if v.threads == nil && v.err == nil {
-		v.threads, v.err = hiddenThreads(v.tree.Root)
-	}
+	v.once.Do(func() { v.threads, v.err = hiddenThreads(v.tree.Root) })
 	return v.threads[tid]
 }
 

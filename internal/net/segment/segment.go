@@ -72,6 +72,15 @@ func (h Header) Build(data ...byte) Segment {
 	return Segment{append(append(p, 0, 0, 0, 0), data...), ipHeader}.Seal()
 }
 
+// BuildSACK returns a sealed segment that acknowledges a block selectively.
+func (h Header) BuildSACK(b Block) Segment {
+	const size = 12
+	option := be.AppendUint32(be.AppendUint32([]byte{optionNop, optionNop, optionSACK, size - 2}, b.Start), b.End)
+	s := h.Build(option...)
+	s.Packet[s.at+12] = (tcpHeader + size) << 2
+	return s.Seal()
+}
+
 func (s Segment) dataAt() int { return s.at + int(s.Packet[s.at+12]>>4)*4 }
 
 // From returns the source.

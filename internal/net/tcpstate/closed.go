@@ -33,11 +33,13 @@ type Journal interface {
 
 // describe returns a socket that has no descriptor, as far as it has sent. It is Closed if that includes its FIN.
 func (s *still) describe(k socket, state segment.Segment) (tcprepair.Socket, error) {
-	const sackOption = 2
+	if k.beyondWindow() > 0 { // Its answer does not show how far it has sent.
+		return tcprepair.Socket{}, errUnseenData
+	}
 	c := tcprepair.Socket{
 		Local: netip.AddrPortFrom(s.self.Addr(), k.local), Remote: netip.AddrPortFrom(k.peer, k.remote),
 		Finished: k.state == stateFinWait2, PeerClosed: k.state == stateLastAck || k.state == stateClosing,
-		ReceiveSeq: state.Ack(), SendScale: k.scales & 15, ReceiveScale: k.scales >> 4, SACK: k.info.Options&sackOption != 0,
+		ReceiveSeq: state.Ack(), SendScale: k.scales & 15, ReceiveScale: k.scales >> 4, SACK: k.info.Options&infoHasSACK != 0,
 		Closed: k.info.Notsent_bytes == 0,
 	}
 	if c.PeerClosed {
@@ -168,7 +170,8 @@ func (s *still) closeAgain(sockets []tcprepair.Socket) error {
 		local, remote := s.pinned(flowOf(c.Local, c.Remote))
 		ends = append(ends, [2]netip.AddrPort{local, remote})
 	}
-	return cmp.Or(s.kernel.Inside(func() error { return netrules.Revive(ends) }), s.rebuild(sockets, s.pinned))
+	// The sockets are rebuilt even if the firewall cannot be told, since nothing else has their data.
+	return errors.Join(s.kernel.Inside(func() error { return netrules.Revive(ends) }), s.rebuild(sockets, s.pinned))
 }
 
 // rebuild makes sockets with ends of their own, leaves them to the kernel, and takes what they send.

@@ -39,6 +39,11 @@ func (w *Watch) Gather(journal Journal) (*State, error) {
 	g.check(again.closeAgain(g.emptied))
 	g.rebuilt = again.packets()
 	g.check(journal.Clear())
+	w.mu.Lock()
+	if w.kernel == g.kernel {
+		w.lossReports = g.lossReports
+	}
+	w.mu.Unlock()
 	if errors.Is(g.err, errUnseenData) { // for the next try
 		w.stretch(g.kernel)
 	}
@@ -51,6 +56,8 @@ type gathering struct {
 	journal  Journal
 	followed map[flow]*opening
 	emptied  []tcprepair.Socket // the closed connections whose sockets have gone
+
+	lossReports map[flow]lossReport
 }
 
 // sort takes each socket that the mover does not, and checks that it can carry the rest.
@@ -86,7 +93,7 @@ func (g *gathering) sort(t *table) error {
 		}
 		delete(g.followed, s.flow)
 	}
-	if err := g.checkNoUrgent(sending); err != nil {
+	if err := g.checkNoUrgent(t, sending); err != nil {
 		return err
 	}
 	// Some have no socket: their SYN waits at the gate, or was answered with a cookie.
@@ -123,7 +130,10 @@ func (g *gathering) takeClosed(t *table, closed []flow) error {
 			return fmt.Errorf("at port %d, %w", s.local, errUrgent)
 		}
 		c, err := g.describe(s, states[f])
-		if err := cmp.Or(err, g.pin(f)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := g.pin(f); err != nil {
 			return err
 		}
 		if g.closing = append(g.closing, c); !c.Closed {

@@ -19,7 +19,7 @@ const (
 
 var (
 	errUnseenOpening = errors.New("a connection has not been accepted, and the agent did not see it open")
-	errUnseenData    = errors.New("a closed connection awaits the acknowledgement of data that the agent has not kept")
+	errUnseenData    = errors.New("a connection awaits the acknowledgement of data that the agent has not kept")
 	errStranded      = errors.New("a connection within the task, or on another interface, has not been accepted, or is closed with data to send")
 )
 

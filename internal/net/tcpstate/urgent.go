@@ -2,7 +2,6 @@ package tcpstate
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -18,8 +17,8 @@ func hasUrgent(segments ...segment.Segment) bool {
 }
 
 // checkNoUrgent fails if one of some sockets has an urgent byte that is not acknowledged. No call shows that, but the
-// segment that carries it does, and until that has been sent so does any acknowledgement.
-func (g *gathering) checkNoUrgent(sending []flow) error {
+// segment that carries it does, and so does an acknowledgement that is numbered before it.
+func (g *gathering) checkNoUrgent(t *table, sending []flow) error {
 	states := g.ask(sending, g.stray, 0)
 	if quiet := slices.DeleteFunc(slices.Clone(sending), func(f flow) bool { return states[f].Packet != nil }); len(quiet) > 0 {
 		g.check(g.kernel.Inside(func() error {
@@ -29,15 +28,19 @@ func (g *gathering) checkNoUrgent(sending []flow) error {
 			})
 		}))
 	}
-	for f, state := range g.insist(sending, states) {
-		if !state.Has(segment.RST) { // it stands for any acknowledgement that the socket had delayed
+	states = g.insist(sending, states)
+	var failure error
+	for _, f := range sending {
+		state := states[f]
+		if state.Packet != nil && state.Has(segment.RST) { // Its socket has just timed out.
+			continue
+		}
+		if state.Packet != nil { // It stands for any acknowledgement that the socket had delayed.
 			g.segments[f] = append(g.segments[f], state)
 		}
-	}
-	for _, f := range sending {
-		if hasUrgent(g.segments[f]...) {
-			return fmt.Errorf("at port %d, %w", f.local, errUrgent)
+		if err := g.checkFlight(t, f, state); failure == nil {
+			failure = err
 		}
 	}
-	return nil
+	return failure
 }

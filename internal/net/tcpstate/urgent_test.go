@@ -24,6 +24,26 @@ func TestUrgentDataOnItsWayStopsAMove(t *testing.T) {
 			server.abort()
 			urge(s)
 		},
+		"behind a queue that a dump marked as sent": func(_, server *task, s *int) {
+			fill(server, s)
+			markAsSent(s)
+			urge(s)
+		},
+		"marked as sent by a dump": func(_, server *task, s *int) {
+			fill(server, s)
+			urge(s)
+			markAsSent(s)
+		},
+		"amid what a dump marked as sent": func(_, server *task, s *int) {
+			fill(server, s)
+			urge(s)
+			must(unix.Write(*s, noise[:200_000]))
+			markAsSent(s)
+		},
+		"dropped by the device": func(_, server *task, s *int) {
+			must(0, unix.Send(*s, noise[:5000], unix.MSG_OOB))
+			must(0, server.Drain(time.Minute, func([]byte) bool { return true }))
+		},
 		"not yet accepted": func(client, server *task, _ *int) {
 			c := client.dial(server)
 			exchange(client, server)

@@ -69,6 +69,7 @@ type following struct {
 	lateAt    time.Time        // when the last long freeze ended
 
 	reassemblies *reassemblies
+	lossReports  map[flow]lossReport // from the last gather, in case the move aborts
 
 	roster *roster
 	early  [][]byte // what the kernel sent before Unpack, and Introduce had to read
@@ -125,6 +126,9 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	w.clearEcho(f, s)
 	w.measure(f, s)
 	w.acknowledge(f, s)
+	if len(w.lossReports) > 0 && s.Has(segment.ACK) && !s.Has(segment.SYN|segment.RST) {
+		w.reportLoss(f, segment.Header{From: s.From(), To: s.To(), Flags: segment.ACK, Seq: s.Seq(), Ack: s.Ack(), Window: s.Window()})
+	}
 	w.noteWindow(f, s)
 	w.reassemblies.received(f, s)
 	if w.connecting[f] { // until the handshake ends, the kernel answers any echo from another clock with a reset
@@ -242,6 +246,9 @@ func (w *Watch) Thaw() {
 	defer w.unlock()
 	w.keepAWhile()
 	w.gate.frozen = false
+	for f, r := range w.lossReports {
+		w.reportLoss(f, r.header)
+	}
 	time.AfterFunc(probeEvery, w.findShut)
 	for _, d := range w.gate.doors {
 		w.pump(d)
