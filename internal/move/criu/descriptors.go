@@ -27,13 +27,14 @@ type descriptors struct {
 	Timers   []timer      `json:"timers,omitempty"`
 	Spent    []spentSet   `json:"spent,omitempty"`
 
-	pipes    map[uint32][]pipeState // the named ones, by their inodes
-	settings Settings               // the namespace's
-	sets     []descriptor           // that have been looked at for Spent
-	root     int                    // the tree's first process
-	listed   bool                   // by checkUnsigned
-	view     *hiddenView            // of the tree
-	unseen   int                    // what the task's Unix sockets are charged, less the charge for the messages that they show
+	pipes     map[uint32][]pipeState // the named ones, by their inodes
+	settings  Settings               // the namespace's
+	sets      []descriptor           // that have been looked at for Spent
+	root      int                    // the tree's first process
+	listed    bool                   // by checkUnsigned
+	view      *hiddenView            // of the tree
+	rehearsed map[string]bool        // the sets of options that have been tried
+	unseen    int                    // what the task's Unix sockets are charged, less the charge for the messages that they show
 
 	datagrams, datagramBytes int // that have been looked at for Queues
 }

@@ -50,6 +50,9 @@ func (s *descriptors) checkSocket(fd int) error {
 	if err := errors.Join(err, protocolErr, checkCarriedOptions(fd)); err != nil {
 		return err
 	}
+	if err := s.rehearseOptions(fd, family, protocol); err != nil {
+		return err
+	}
 	switch {
 	case family == unix.AF_UNIX:
 		return s.addFile(fd)

@@ -132,6 +132,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	if err := restorePeers(tree, ids, o.Peers); err != nil {
 		return fmt.Errorf("restore what SO_PEERCRED says of a Unix socket: %w", err)
 	}
+	if err := o.completeListeners(ids); err != nil {
+		return err
+	}
 	for process, descriptors := range lacking {
 		if err := reopen(ids[process], descriptors); err != nil {
 			return fmt.Errorf("open the sockets: %w", err)

@@ -128,8 +128,10 @@ func listOptions(byLevel map[int]map[int]int) (all []option) {
 
 // unconnected are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
 var unconnected = listOptions(map[int]map[int]int{
-	unix.IPPROTO_TCP: {unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0},
-	unix.SOL_SOCKET:  {unix.SO_INCOMING_CPU: -1},
+	unix.IPPROTO_TCP: {
+		unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_FASTOPEN_NO_COOKIE: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0,
+	},
+	unix.SOL_SOCKET: {unix.SO_INCOMING_CPU: -1},
 })
 
 // connectionless are omitted too, and TCP has no use for them.
@@ -218,8 +220,12 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 	if err := s.addChanged(fd, on, s.settings.usual(omittedOptions)); err != nil {
 		return err
 	}
-	if protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); err != nil || protocol != unix.IPPROTO_TCP {
-		return errors.Join(err, s.addConnectionless(fd, on))
+	isTCP, err := speaksTCP(fd)
+	if err != nil {
+		return err
+	}
+	if !isTCP {
+		return s.addConnectionless(fd, on)
 	}
 	control, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	usual, usualErr := usualCongestion()
@@ -230,10 +236,15 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 	if control != usual || s.settings.has("tcp_congestion_control") {
 		s.Options = append(s.Options, option{Process: process, FD: theirs, Level: unix.IPPROTO_TCP, Name: unix.TCP_CONGESTION, Text: control})
 	}
-	if info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0) {
+	if isConnection(info) {
 		return s.addChanged(fd, on, slices.Concat(connected, leftSet))
 	}
 	return s.addChanged(fd, on, unconnected)
+}
+
+// isConnection reports whether a TCP socket is or has been one.
+func isConnection(info *unix.TCPInfo) bool {
+	return info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0)
 }
 
 func (s *descriptors) addConnectionless(fd int, on option) error {
@@ -249,34 +260,3 @@ var usualCongestion = sync.OnceValues(func() (string, error) {
 	name, err := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
 	return strings.TrimSpace(string(name)), err
 })
-
-func (o option) set(fd int) error {
-	if o.Size != 0 {
-		o.Text = string(o.wideBytes())
-	}
-	if o.Text != "" {
-		return unix.SetsockoptString(fd, o.Level, o.Name, o.Text)
-	}
-	return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value)
-}
-
-// sortOptions readies them to be set. SO_TIMESTAMP_NEW undoes SO_TIMESTAMPNS_NEW.
-func sortOptions(all []option) {
-	slices.SortFunc(all, func(a, b option) int { return a.Name - b.Name })
-}
-
-// completeSockets gives a restored tree's sockets their options and their unread datagrams.
-func (s descriptors) completeSockets(pids map[int]int) error {
-	sortOptions(s.Options)
-	for _, o := range s.Options {
-		if err := borrow(pids[o.Process], o.FD, o.set); err != nil {
-			return fmt.Errorf("restore a socket's option %d of level %d: %w", o.Name, o.Level, err)
-		}
-	}
-	for _, q := range s.Queues {
-		if err := borrow(pids[q.Process], q.FD, q.refill); err != nil {
-			return fmt.Errorf("restore a socket's unread datagrams: %w", err)
-		}
-	}
-	return nil
-}

@@ -127,9 +127,5 @@ func (o *reopening) connect(fd int) error {
 	} else if err := o.socket.RestoreInto(blank); err != nil {
 		return err
 	}
-	sortOptions(o.options)
-	for _, option := range o.options {
-		err = cmp.Or(err, option.set(fd))
-	}
-	return errors.Join(err, unix.Close(fd))
+	return errors.Join(giveOptions(fd, o.options), unix.Close(fd))
 }

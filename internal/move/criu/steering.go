@@ -38,6 +38,9 @@ func (all steeredPorts) add(s subject) error {
 	} else if steering.Code == nil {
 		return errors.New("an eBPF program chooses among the sockets of its port, which cannot be carried")
 	}
+	if err := s.borrow(checkSteerable); err != nil {
+		return err
+	}
 	port := all[steering.Port]
 	if port.sockets = steering.Sockets; port.pid != s.pid && port.found < port.sockets {
 		port.pid, port.found = s.pid, 0
@@ -46,6 +49,20 @@ func (all steeredPorts) add(s subject) error {
 		port.found++
 	}
 	all[steering.Port] = port
+	return nil
+}
+
+// checkSteerable fails for the options that would keep a restored socket from taking the filter, or its place in the order.
+func checkSteerable(fd int) error {
+	for _, o := range []option{{Level: unix.SOL_SOCKET, Name: unix.SO_LOCK_FILTER}, {Level: unix.IPPROTO_TCP, Name: unix.TCP_FASTOPEN_CONNECT}} {
+		_, set, err := o.read(fd)
+		if err != nil {
+			return err
+		}
+		if set {
+			return errors.New("a filter chooses among the sockets of its port, and it has SO_LOCK_FILTER or TCP_FASTOPEN_CONNECT, which cannot be carried together")
+		}
+	}
 	return nil
 }
 
