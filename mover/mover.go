@@ -61,6 +61,9 @@ type Task struct {
 	// Cold says that the move carries no memory and no connection. Checkpoint ends the processes, as their owner
 	// would, and writes what it takes to start them. Resume starts them, at the source too if the move aborts.
 	Cold bool `json:"cold,omitempty"`
+	// Version is the cluster version, where 7 stands for 0.7. The other host's release is no older. It is set for a check
+	// and for PrepareCheckpoint, unless the agent is of 0.6.
+	Version uint8 `json:"version,omitempty"`
 	// Untouched says that Checkpoint or Restore has certainly not begun, so an ending has only a preparation to undo.
 	Untouched bool `json:"untouched,omitempty"`
 	// Fate says why a copy is discarded. It is empty in other steps, and if the agent cannot be sure.

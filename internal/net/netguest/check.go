@@ -66,6 +66,7 @@ func (g *guest) check(ctx context.Context) (report mover.Report, err error) {
 	e := ending{Task: r.taskFor(a.ID, 0), Epoch: a.Epoch}
 	e.attach(a)
 	err = e.call(func(task mover.Task) (err error) {
+		task.Version = uint8(g.port.Version())
 		report, err = mover.Check(ctx, r.cfg.Mover, task)
 		return err
 	})

@@ -107,7 +107,10 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	if _, err := preface.Write(g.newPeers()); err != nil {
 		return err
 	}
-	return run(ctx, g.ending, r.cfg.Mover.PrepareCheckpoint, preface)
+	return g.ending.call(func(task mover.Task) error {
+		task.Version = uint8(version.FromContext(ctx))
+		return r.cfg.Mover.PrepareCheckpoint(ctx, task, preface)
+	})
 }
 
 // Stay implements agent.Guest.
