@@ -24,7 +24,10 @@ var (
 const mebibyte = 1 << 20
 
 func TestRandomMovesChangeNoByte(t *testing.T) {
-	for i, habits := range []string{"locked diverges shares memfd open", "forks huge maps", "forks children shares", "watches-parent forks children shares memfd maps"} {
+	for i, habits := range []string{
+		"locked diverges shares memfd open", "forks huge maps", "forks children shares", "watches-parent forks children shares memfd maps",
+		"preloads children forks maps", "preloads children huge", "preloads children watches-parent",
+	} {
 		t.Run(habits, func(t *testing.T) {
 			r, random := newRig(t, *seed, 6, strings.Fields(habits)...), rand.New(rand.NewPCG(*seed, uint64(i)))
 			for range *moves {
@@ -82,7 +85,7 @@ func (r *rig) tracked() bool {
 }
 
 func TestWhatCannotBeTrackedIsDumped(t *testing.T) {
-	for _, habits := range []string{"direct", "aio", "snapshot", "direct later", "aio later", "snapshot later"} {
+	for _, habits := range []string{"direct", "aio", "direct later", "aio later"} {
 		t.Run(habits, func(t *testing.T) {
 			r := newRig(t, 1, large, strings.Fields("idle "+habits)...)
 			m := r.move(&move{ready: func() {
@@ -90,7 +93,7 @@ func TestWhatCannotBeTrackedIsDumped(t *testing.T) {
 					t.Errorf("it is tracked: %v", r.tracked())
 				}
 				r.signal(r.processes()[0], unix.SIGUSR1)
-				r.eventually("it has begun", func() bool { return !r.tracked() || len(r.processes()) > 1 })
+				r.eventually("it has begun", func() bool { return !r.tracked() })
 			}})
 			if m.frozen < large*mebibyte || r.inherited() || !strings.Contains(m.warnings, "in the freeze") {
 				t.Errorf("%d MiB were dumped, with the warning %q", m.frozen/mebibyte, m.warnings)

@@ -33,7 +33,7 @@ import (
 // hung is how long anything may take before a test gives up on it.
 const hung = 3 * time.Minute
 
-var task = mover.Task{ID: addr.ID(1)}
+var task = mover.Task{ID: addr.ID(1), Version: 7}
 
 func must[T any](v T, err error) T {
 	check(err)

@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -24,7 +23,7 @@ func (h *heir) fill(images Images, stage *precopy.Stage) error {
 			staged = append(staged, a.Staged)
 		}
 	}
-	return mergePages(images, images.pageList(h.id), stage, staged)
+	return mergePages(images, images.pageList(h.id), stage, h.memory, staged)
 }
 
 // shareAgain tells CRIU which areas show shared memory after all. It returns what they cover of each object, by its number.
@@ -47,13 +46,16 @@ var addedPages atomic.Uint32
 
 func fillObject(images Images, stage *precopy.Stage, number uint64, object precopy.Staged) error {
 	id, list := 1<<30+addedPages.Add(1), images.objectList(number)
-	return cmp.Or(
-		writeImage(list, magicOf(pageListMagic), &pagemap.PagemapHead{PagesId: &id}), os.WriteFile(images.path(pagesName(int(id))), nil, 0o600),
-		mergePages(images, list, stage, []precopy.Staged{object}),
-	)
+	if err := writeImage(list, magicOf(pageListMagic), &pagemap.PagemapHead{PagesId: &id}); err != nil {
+		return err
+	}
+	if err := os.WriteFile(images.path(pagesName(int(id))), nil, 0o600); err != nil {
+		return err
+	}
+	return mergePages(images, list, stage, nil, []precopy.Staged{object})
 }
 
-func mergePages(images Images, listPath string, stage *precopy.Stage, staged []precopy.Staged) error {
+func mergePages(images Images, listPath string, stage *precopy.Stage, memory *precopy.Memory, staged []precopy.Staged) error {
 	const present = 4
 	var head pagemap.PagemapHead
 	list, dumped, err := readEntries(listPath, &head)
@@ -74,7 +76,7 @@ func mergePages(images Images, listPath string, stage *precopy.Stage, staged []p
 	addStaged := func(below uint64) {
 		for ; err == nil && len(staged) > 0 && staged[0].Start < below; staged = staged[1:] {
 			var spans []precopy.Span
-			spans, err = stage.Drain(staged[0], pages)
+			spans, err = stage.Drain(memory, staged[0], pages)
 			for _, s := range spans {
 				count := s.Size() / pageSize
 				entries = append(entries, &pagemap.PagemapEntry{Vaddr: &s.Start, CompatNrPages: new(uint32(count)), NrPages: &count, Flags: new(uint32(present))})
@@ -93,5 +95,11 @@ func mergePages(images Images, listPath string, stage *precopy.Stage, staged []p
 	for i := 0; i < len(entries) && err == nil; i++ {
 		list, err = encodeImage(list, entries[i])
 	}
-	return errors.Join(err, pages.Flush(), merged.Close(), os.Rename(merged.Name(), path), os.WriteFile(listPath, list, 0o600))
+	if err := errors.Join(err, pages.Flush(), merged.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(merged.Name(), path); err != nil {
+		return err
+	}
+	return os.WriteFile(listPath, list, 0o600)
 }

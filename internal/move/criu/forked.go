@@ -34,12 +34,12 @@ func fitAreas(images Images) (map[int][]trace.Call, error) {
 		} else if err != nil {
 			return err
 		}
-		guards := takeLockedGuards(&image)
+		later := append(takeLockedGuards(&image), withoutHugePages(&image)...)
 		count := len(image.Vmas)
 		if protections[p.GetPid()], err = separateAreas(&image, protections[p.GetPpid()]); err != nil {
 			return err
-		} else if guards != nil {
-			calls[int(p.GetPid())] = guards
+		} else if later != nil {
+			calls[int(p.GetPid())] = later
 		} else if len(image.Vmas) == count {
 			return nil
 		}
@@ -54,6 +54,16 @@ func fitAreas(images Images) (map[int][]trace.Call, error) {
 		}
 	}
 	return calls, err
+}
+
+// withoutHugePages has CRIU write a process's pages as small ones, on a machine where a lone page would take a huge one. It
+// returns the call by which the restored process gets its own setting back.
+func withoutHugePages(image *mm.MmEntry) []trace.Call {
+	if image.GetThpDisabled() || !precopy.HugePagesUnasked() {
+		return nil
+	}
+	image.ThpDisabled = new(true)
+	return []trace.Call{trace.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)}
 }
 
 // separateAreas takes the protections of a parent's private areas, and returns the child's.

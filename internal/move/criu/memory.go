@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -95,14 +94,21 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 			return out.stream(imagePrefix(tree)+layoutName, func(to io.Writer) error { return json.NewEncoder(to).Encode(layout) })
 		})
 	})
+	d.jobs.Go(func() error { return sendFootprint(d.Footprint(), tree, out) })
 	d.code, d.rings = map[int]sharedCode{}, nil
-	for i := 0; i < len(processes) && err == nil; i++ {
-		text, staged := smaps[processes[i]]
-		if err = d.showAreas(tree.Root, processes[i], text, images); staged {
-			err = cmp.Or(err, d.spareSearch(processes[i], images))
+	for _, p := range processes {
+		text, staged := smaps[p]
+		if err := d.showAreas(tree.Root, p, text, images); err != nil {
+			return err
+		}
+		if !staged {
+			continue
+		}
+		if err := d.spareSearch(p, images); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // showAreas gives CRIU another list of a process's areas, if it needs one. smaps is nil if none is staged.
@@ -129,15 +135,20 @@ func (d *departure) showAreas(root int, p precopy.Process, smaps []byte, images 
 	}
 	code.hide(smaps)
 	path := images.dir.path(fmt.Sprint("smaps-", p.PID))
-	return cmp.Or(os.WriteFile(path, smaps, 0o400), d.cover(p.PID, "smaps", path))
+	if err := os.WriteFile(path, smaps, 0o400); err != nil {
+		return err
+	}
+	return d.cover(p.PID, "smaps", path)
 }
 
 // correct gives a dump's images the rights that showAreas has hidden.
-func (d *departure) correct(images Images) (err error) {
+func (d *departure) correct(images Images) error {
 	for process, code := range d.code {
-		err = cmp.Or(err, code.putIn(images.areas(process)))
+		if err := code.putIn(images.areas(process)); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is
@@ -152,7 +163,10 @@ func (d *departure) spareSearch(p precopy.Process, images Images) error {
 	if errors.Is(err, errUnusual) {
 		return nil
 	}
-	return cmp.Or(err, d.cover(p.PID, "pagemap", procPath(os.Getpid(), "pagemap")))
+	if err != nil {
+		return err
+	}
+	return d.cover(p.PID, "pagemap", procPath(os.Getpid(), "pagemap"))
 }
 
 // checkMemorySettings fails for one that CRIU would drop.

@@ -98,10 +98,13 @@ func (p *pagePipes) follow(number int) {
 			return err
 		}
 		_, _ = from.call(func(fd int) (int, error) { return unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, pagePipeSize) }) // or it is slower
-		err := cmp.Or(p.grow(number+pipesAhead), p.send(pagesName(number), func(to io.Writer) error {
-			_, err := io.Copy(to, io.MultiReader(bytes.NewReader(first[:]), from))
-			return err
-		}))
+		err := p.grow(number + pipesAhead)
+		if err == nil {
+			err = p.send(pagesName(number), func(to io.Writer) error {
+				_, err := io.Copy(to, io.MultiReader(bytes.NewReader(first[:]), from))
+				return err
+			})
+		}
 		if err != nil { // CRIU must still reach the end of its dump
 			_, _ = io.Copy(io.Discard, bufio.NewReaderSize(from, pieceSize))
 		}

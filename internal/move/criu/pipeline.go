@@ -108,7 +108,7 @@ func (p *Pipeline) clearImages(settings string) error {
 
 // PrepareCheckpoint implements mover.Mover.
 func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) (err error) {
-	if p.trees, err = p.workload.Trees(ctx, t); err != nil {
+	if p.trees, err = p.listTrees(ctx, t); err != nil {
 		return err
 	}
 	if p.cold = t.Cold; !p.cold {
@@ -171,7 +171,7 @@ func (p *Pipeline) prepareDump() error {
 	err := p.clearImages(dumpSettings)
 	for i := 0; i < len(p.trees) && err == nil; i++ {
 		p.pages = append(p.pages, &pagePipes{images: p.images(p.trees[i])})
-		p.memory = append(p.memory, &departure{Source: precopy.NewSource(p.trees[i].memoryLimit)})
+		p.memory = append(p.memory, &departure{Source: precopy.NewSource(memoryOptions(p.trees[i]))})
 		err = p.pages[i].grow(pipesAhead)
 	}
 	return err

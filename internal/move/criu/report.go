@@ -14,7 +14,7 @@ type Assessor interface {
 
 // Check implements mover.Checker.
 func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
-	trees, err := p.workload.Trees(ctx, t)
+	trees, err := p.listTrees(ctx, t)
 	if err != nil {
 		o := withRemedy(err, "")
 		o.EvenCold = true

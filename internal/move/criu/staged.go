@@ -25,6 +25,7 @@ import (
 // An heir is a process that has staged areas.
 type heir struct {
 	id      int
+	memory  *precopy.Memory
 	staged  []precopy.Area
 	patches []precopy.Area
 	entries []*vma.VmaEntry // of the staged ones, in image
@@ -42,7 +43,7 @@ func readHeirs(images Images) (all []*heir, err error) {
 	}
 	for id, memory := range layout {
 		staged := memory.Areas
-		h := &heir{id: id}
+		h := &heir{id: id, memory: memory}
 		if h.magic, err = readImage(images.areas(id), &h.image); err != nil {
 			return nil, err
 		}
@@ -82,35 +83,54 @@ func spanOf(e *vma.VmaEntry) precopy.Span { return precopy.Span{Start: e.GetStar
 
 func (h *heir) save(images Images) error { return writeImage(images.areas(h.id), h.magic, &h.image) }
 
-// withMemory runs a restore whose processes get the pages of a stage.
+// withMemory runs a restore whose processes get the pages of a stage. It fails if they then take more memory than they did.
 func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Images, restore func(context.Context, Images) error) error {
 	heirs, err := readHeirs(images)
 	if err != nil {
 		return err
 	}
+	if err := stage.KeepSparse(); err != nil {
+		return fmt.Errorf("keep the restore from using huge pages: %w", err)
+	}
 	var calls map[int][]trace.Call
-	err = withAreas(ctx, stage, images, heirs, func(ctx context.Context, images Images) (err error) {
+	if err := withAreas(ctx, stage, images, heirs, func(ctx context.Context, images Images) (err error) {
 		if calls, err = fitAreas(images); err != nil {
 			return err
 		}
 		return restore(ctx, images)
-	})
-	if err != nil || len(calls) == 0 && !slices.ContainsFunc(heirs, func(h *heir) bool { return h.patches != nil }) {
+	}); err != nil {
 		return err
 	}
-	defer stamp.At("files' pages patched")
-	ids, err := tree.ids(false)
-	for process, guards := range calls {
-		if err == nil {
-			err = trace.Batch(ids[process], guards)
-		}
+	defer stamp.At("memory completed")
+	processes, err := parentsFirst(*tree)
+	if err != nil {
+		return err
+	}
+	if err := completeMemory(stage, processes, heirs, calls); err != nil {
+		return err
+	}
+	return compareFootprint(images, processes)
+}
+
+// completeMemory has restored processes make their calls, and gives them the written pages of their files.
+func completeMemory(stage *precopy.Stage, processes []precopy.Process, heirs []*heir, calls map[int][]trace.Call) error {
+	ids := map[int]int{}
+	for _, p := range processes {
+		ids[p.OwnID] = p.PID
 	}
 	for _, h := range heirs {
-		for i := 0; i < len(h.patches) && err == nil; i++ {
-			err = stage.Patch(ids[h.id], h.patches[i])
+		for _, patch := range h.patches {
+			if err := stage.Patch(ids[h.id], patch); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	for process, list := range calls {
+		if err := trace.Batch(ids[process], list); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
@@ -130,10 +150,16 @@ func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs [
 		jobs.Go(func() error { return fillObject(images, stage, number, object) })
 	}
 	for _, h := range heirs {
-		jobs.Go(func() error { return cmp.Or(h.save(images), h.fill(images, stage)) })
+		jobs.Go(func() error { return h.save(images) })
+		jobs.Go(func() error { return h.fill(images, stage) })
 	}
 	if err := jobs.Wait(); err != nil {
 		return fmt.Errorf("add the memory that was copied ahead to the images: %w", err)
+	}
+	for _, h := range heirs {
+		if err := stage.Free(h.memory); err != nil {
+			return err
+		}
 	}
 	return restore(ctx, images)
 }
@@ -157,8 +183,10 @@ func bequeath(ctx context.Context, stage *precopy.Stage, images Images, root int
 			*e.Status &^= regularArea
 		}
 		var err error
-		gates[i], err = h.gate(images)
-		if err := cmp.Or(err, h.save(images)); err != nil {
+		if gates[i], err = h.gate(images); err != nil {
+			return err
+		}
+		if err := h.save(images); err != nil {
 			return err
 		}
 	}
@@ -192,7 +220,7 @@ func bequeath(ctx context.Context, stage *precopy.Stage, images Images, root int
 				if err != nil {
 					return err
 				}
-				return precopy.Inherit(ids[h.id], h.placements(), open)
+				return stage.Inherit(ids[h.id], h.memory, h.placements(), open)
 			})
 		})
 	}

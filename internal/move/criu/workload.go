@@ -22,6 +22,8 @@ type Tree struct {
 	restorer int
 	// memoryLimit is that of a container, or zero.
 	memoryLimit uint64
+	// oldTarget says that it may go to a host of 0.6.
+	oldTarget bool
 	// brake holds it in the freeze.
 	brake *brake
 	// still has its processes while none can run, since listing them takes a look at every thread.

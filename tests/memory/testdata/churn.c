@@ -25,7 +25,7 @@ enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 static char **habits;
 static unsigned first_seed;
 static volatile long *sweeps; // of each churner, in any process
-static char *bulk, *shared, *mapped;
+static char *bulk, *shared, *mapped, *loaded;
 static long bulk_size;
 
 static int has(const char *habit) {
@@ -53,6 +53,14 @@ static void move(char *from, char *to, long size) {
 	else if (errno == EFAULT) return move(from, to, size / 2), move(from + size / 2, to + size / 2, size / 2);
 	// A tracker may split the area even now, and a move of several may fail halfway. So the model follows what happened.
 	mremap(from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to);
+}
+
+// diverge_from_family writes, frees or protects a few of the pages that its process has shared since a fork.
+static void diverge_from_family(long i, uint64_t v) {
+	char *at = loaded + i * PAGE;
+	if (v % 3 == 0) madvise(at, (1 + v % 8) * PAGE, MADV_DONTNEED);
+	else if (v % 31 == 0) madvise(at, 8 * PAGE, v % 2 ? MADV_DONTDUMP : MADV_RANDOM);
+	else fill(at, v);
 }
 
 static void *churn(void *number) {
@@ -95,6 +103,9 @@ static void *churn(void *number) {
 			if (madvise(at, PAGE, GUARD_INSTALL) == 0) usleep(2000), madvise(at, PAGE, GUARD_REMOVE), a->model[i] = 0;
 			break;
 		case 13: need(!mapped || madvise(mapped + i * PAGE, PAGE, MADV_DONTNEED) == 0); break;
+		case 14:
+			if (loaded) diverge_from_family(v % (bulk_size / PAGE - 8), v);
+			break;
 		case 12:
 			if (shared && !has("idle")) need(madvise(shared + i * PAGE, n * PAGE, MADV_REMOVE) == 0);
 			break;
@@ -138,6 +149,13 @@ static void fill_bulk(void) {
 	if (has("locked")) need(mlock(bulk, 1 << 20) == 0);
 }
 
+// preload fills memory that children will share.
+static void preload(void) {
+	loaded = mmap((void *)(1L << 40), bulk_size, RW, ANON | MAP_FIXED, -1, 0);
+	if (has("huge")) madvise(loaded, bulk_size, MADV_HUGEPAGE);
+	for (long i = 0; i < bulk_size; i += PAGE) fill(loaded + i, i + 3);
+}
+
 // share makes memory that all the processes have, and shows part of it twice.
 static void share(void) {
 	int fd = has("memfd") ? memfd_create("churn", 0) : -1;
@@ -174,6 +192,7 @@ int main(int argc, char **argv) {
 	if (has("shares")) share();
 	if (has("diverges")) diverge();
 	if (has("maps")) map_file(getenv("LARGE_FILE"));
+	if (has("preloads")) preload();
 	long churners = CHURNERS;
 	for (int i = 0; has("children") && i < 2; i++, churners++)
 		if (!fork()) fill_bulk(), churn((void *)churners);

@@ -19,8 +19,9 @@ type frozen struct {
 
 // Freeze settles which areas are staged, once no process can run. It returns what CRIU must read as those processes' smaps.
 func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err error) {
-	if len(s.trackers) > 0 && s.forks.shareTooMuch(measure(processes), false) {
-		s.giveUp(errForked)
+	s.frozenSizes = measure(processes)
+	if len(s.trackers) > 0 && s.wouldSwell(s.frozenSizes) {
+		s.giveUp(s.errForked())
 	}
 	for _, p := range processes {
 		if why := s.failures[p.PID].why; why != nil {
@@ -28,7 +29,10 @@ func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err erro
 		}
 	}
 	s.frozen, smaps = map[Process]*frozen{}, map[Process][]byte{}
-	if err := cmp.Or(s.freezePrivate(processes), s.freezeShared(processes)); err != nil {
+	if err := s.freezePrivate(processes); err != nil {
+		return nil, err
+	}
+	if err := s.freezeShared(processes); err != nil {
 		return nil, err
 	}
 	for p, f := range s.frozen {
@@ -42,8 +46,16 @@ func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err erro
 
 func (s *Source) freezePrivate(processes []Process) error {
 	areas, err := s.survey(processes)
+	if err != nil {
+		return err
+	}
+	if s.kernel != nil && s.pools(s.frozenSizes) {
+		if err := s.addLateSharers(s.frozenSizes, areas); err != nil {
+			return err
+		}
+	}
 	for _, t := range s.trackers {
-		f := &frozen{areas: areas[t], runs: t.place(stageable(areas[t]), &s.free)}
+		f := &frozen{areas: areas[t], runs: t.place(areas[t], &s.free)}
 		for i, runs := 0, f.runs; len(runs) > 0; i++ {
 			a := f.areas[i].Span
 			if runs[0].contains(a) {
@@ -59,7 +71,7 @@ func (s *Source) freezePrivate(processes []Process) error {
 		}
 		s.frozen[t.Process] = f
 	}
-	return err
+	return nil
 }
 
 func (s *Source) freezeShared(processes []Process) error {
@@ -83,22 +95,32 @@ func (s *Source) freezeShared(processes []Process) error {
 
 // SendRest writes the last round, after Freeze. It may run beside the dump.
 func (s *Source) SendRest(ctx context.Context, to io.Writer) (Layout, error) {
-	changes, err := s.scanObjects()
+	changes, err := s.scanObjects(true)
 	if err != nil {
 		return nil, err
 	}
 	layout := Layout{}
+	var found []*findings
 	for p, f := range s.frozen {
-		guards, err := guardsBeside(p.PID, f.areas, f.runs)
-		if t := s.trackers[p.PID]; t != nil && err == nil {
-			var c change
-			c, err = t.scan(f.runs, true)
-			changes, guards = append(append(changes, c), t.comparePatches()...), guards.plus(t.guards)
+		if f.Guards, err = guardsBeside(p.PID, f.areas, f.runs); err != nil {
+			return nil, err
 		}
+		layout[p.OwnID] = &f.Memory
+	}
+	for _, t := range s.orderedTrackers() {
+		f, err := t.scan(s.frozen[t.Process].runs, true)
 		if err != nil {
 			return nil, err
 		}
-		f.Guards, layout[p.OwnID] = guards, &f.Memory
+		found, changes = append(found, f), append(changes, t.comparePatches()...)
+	}
+	changes = append(changes, changesOf(found)...)
+	for _, f := range found {
+		memory := layout[f.OwnID]
+		memory.Guards = f.guards.plus(memory.Guards)
+		if f.pooled {
+			memory.Overlay, memory.Foreign = f.overlayAt(), f.foreign
+		}
 	}
 	stamp.At("last round scanned")
 	defer stamp.At("last round sent")

@@ -34,6 +34,8 @@ type (
 		kind   kind
 		memory uint64 // the address space's identity
 		policy uint64
+		// anonVMA is zero until it has had pages. Areas with different ones never merge.
+		anonVMA uint64
 		// These are of its file.
 		inode, number, fileSize, firstPage, file, locks uint64
 	}
@@ -50,7 +52,7 @@ type (
 
 var loadAreas = sync.OnceValues(func() (iterator[area], error) {
 	return newIterator[area](peek.NewBuilder(), "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm", "?vm_policy",
-		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff", "vm_file", "?vm_file.f_inode.i_flctx")
+		"anon_vma", "vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff", "vm_file", "?vm_file.f_inode.i_flctx")
 })
 
 var loadKernel = sync.OnceValues(func() (*kernel, error) {
@@ -77,6 +79,14 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	}
 	return &k, nil
 })
+
+// loadTracking fails on a machine that cannot copy memory ahead.
+func loadTracking() (*kernel, error) {
+	if err := checkTracking(); err != nil {
+		return nil, err
+	}
+	return loadKernel()
+}
 
 // An iterator lists one kind of thing that a process has.
 type iterator[T any] struct{ program *ebpf.Program }

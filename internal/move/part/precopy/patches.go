@@ -25,7 +25,8 @@ func (t *tracker) findPatches(areas []area, free *Span) (unwanted []Span) {
 	old := t.patches
 	t.patches = nil
 	for _, a := range areas {
-		if a.anonymous() || a.flags&(readable|writable|executable|mayBeShared|hugeTLB) != readable|writable || a.Size() < smallestPatch || a.Size() > annex.Size() {
+		// CRIU can keep such pages shared with a parent's, where a patch would give each process a copy.
+		if t.pooled || a.anonymous() || a.flags&(readable|writable|executable|mayBeShared|hugeTLB) != readable|writable || a.Size() < smallestPatch || a.Size() > annex.Size() {
 			continue
 		}
 		data, err := t.pagemap.copied(a.Span)
@@ -69,8 +70,17 @@ func (a Area) IsPatch() bool { return a.At >= annex.Start }
 
 // Patch copies such pages into a process that has been restored, and has yet to run.
 func (s *Stage) Patch(pid int, a Area) error {
-	if s.annex.File == nil {
+	if s.annex == nil {
 		return errors.New("the written pages of a file have not come")
+	}
+	return s.copyFromAnnex(pid, a.Staged)
+}
+
+// copyFromAnnex writes all the pages that the annex has of a span into a process.
+func (s *Stage) copyFromAnnex(pid int, from Staged) error {
+	data, err := s.annex.data(from.inArena(from.Span))
+	if err != nil {
+		return err
 	}
 	mem, err := os.OpenFile(procPath(pid, "mem"), os.O_WRONLY, 0)
 	if err != nil {
@@ -81,7 +91,6 @@ func (s *Stage) Patch(pid int, a Area) error {
 		err error
 	}
 	var pieces []piece
-	data, err := s.annex.data(a.inArena(a.Span))
 	for _, d := range data {
 		for part := range d.cut(frameSize) {
 			pieces = append(pieces, piece{Span: part})
@@ -91,7 +100,7 @@ func (s *Stage) Patch(pid int, a Area) error {
 		buffer := buffers.Get().(*[bufferSize]byte)
 		defer buffers.Put(buffer)
 		if _, p.err = s.annex.ReadAt(buffer[:p.Size()], int64(p.Start)); p.err == nil {
-			_, p.err = mem.WriteAt(buffer[:p.Size()], int64(p.Start-a.At+a.Start))
+			_, p.err = mem.WriteAt(buffer[:p.Size()], int64(p.Start-from.At+from.Start))
 		}
 	})
 	for _, p := range pieces {

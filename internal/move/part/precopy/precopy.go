@@ -3,7 +3,10 @@
 // A [Source] has the kernel note which pages are written, through a userfaultfd that never makes the writer wait, and
 // sends those in rounds. A [Stage] keeps them in one large area, the arena, of the CRIU that waits to restore the
 // processes. Anonymous memory passes between processes only by a fork, so each one that CRIU forks inherits the arena, and
-// [Inherit] moves its parts into place. No page is then copied in the freeze but those of the last round.
+// [Stage.Inherit] moves its parts into place. No page is then copied in the freeze but those of the last round.
+//
+// Pages that processes share since a fork are sent once, and stay shared: see pool.go. [CheckSharing] foresees a tree for
+// which that would fail, and a [Footprint] compares the size of the restored copy with the source's.
 //
 // All that a Source does to a process ends with the caller's process.
 package precopy
@@ -31,6 +34,11 @@ type Memory struct {
 	Areas []Area
 	// Guards are the pages that MADV_GUARD_INSTALL has made, in any area.
 	Guards []Span
+	// Overlay is where a Stage has the process's address zero, for its own versions of pages that others have supplied to
+	// its areas. It is zero if the process has its areas to itself.
+	Overlay uint64 `json:",omitempty"`
+	// Foreign are the pages that others have supplied to its areas, and that it lacks.
+	Foreign []Span `json:",omitempty"`
 }
 
 // An Area is one that CRIU takes for private and empty.

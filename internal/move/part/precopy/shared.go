@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -14,11 +13,13 @@ import (
 // Shared memory cannot be tracked as private memory is: each process has its own marks, and they end with it.
 
 // An object is anonymous shared memory, or a memfd that is only mapped. CRIU would dump one that has a descriptor.
+//
+// It is open only while a piece is read. A descriptor or a mapping would keep all its pages, and their charge against the
+// task's limit, after the task has freed them.
 type object struct {
 	hashed        // by its offsets
 	number uint64 // of its inode
-	file   sparseFile
-	bytes  []byte
+	views  []view // as of the last look
 }
 
 // mayShare reports whether a process may have an object, without the cost of loading a kernel.
@@ -83,51 +84,82 @@ func (k *kernel) findObjects(processes []Process) (map[uint64][]view, map[Proces
 	return views, areas, nil
 }
 
-func openObject(v view, free *Span) (*object, error) {
-	file, err := os.Open(procPath(v.PID, fmt.Sprintf("map_files/%x-%x", v.Start, v.End)))
-	if err != nil {
-		return nil, err
-	}
-	o := &object{number: v.number, file: sparseFile{file}}
-	var status unix.Stat_t
-	if err = unix.Fstat(int(file.Fd()), &status); err != nil || status.Ino != v.number || o.sealed() || v.fileSize > min(free.Size()/2, largestObject) {
-		return nil, errors.Join(errors.New("the area has been replaced, or is sealed or too large"), file.Close())
-	}
-	if o.bytes, err = unix.Mmap(int(file.Fd()), 0, int(v.fileSize), unix.PROT_READ, unix.MAP_SHARED); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	free.End -= v.fileSize
-	o.hashed = newHashed(Staged{Span{0, v.fileSize}, free.End}, func(s Span, use func([]byte)) bool {
-		return unlessCut(func() { use(o.bytes[s.Start:s.End]) })
-	})
-	return o, nil
-}
-
 // largestObject bounds the hashes, to 512 MiB.
 const largestObject = 256 << 30
 
-// sealed reports whether it has a seal that matters without a descriptor. The target's object has none.
+// newObject returns nil if the object is left to CRIU.
+func newObject(views []view, free *Span) *object {
+	size := views[0].fileSize
+	o := &object{number: views[0].number, views: views}
+	if size > min(free.Size()/2, largestObject) || o.sealed() {
+		return nil
+	}
+	free.End -= size
+	o.hashed = newHashed(Staged{Span{0, size}, free.End}, o.look)
+	return o
+}
+
+// isShownBy reports whether some views, which may be none, are of this object as it was.
+func (o *object) isShownBy(views []view) bool {
+	return len(views) > 0 && views[0].number == o.number && views[0].fileSize == o.runs[0].Size()
+}
+
+var errUnmapped = errors.New("shared memory that was being copied ahead is no longer mapped where it was")
+
+// open goes through the first view that is still there.
+func (o *object) open() (*os.File, error) {
+	for _, v := range o.views {
+		path := procPath(v.PID, fmt.Sprintf("map_files/%x-%x", v.Start, v.End))
+		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOATIME, 0)
+		if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EACCES) { // The last is for a process that is ending.
+			continue
+		}
+		if err != nil {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		}
+		var status unix.Stat_t
+		if unix.Fstat(fd, &status) == nil && status.Ino == o.number {
+			return os.NewFile(uintptr(fd), path), nil
+		}
+		_ = unix.Close(fd)
+	}
+	return nil, errUnmapped
+}
+
+// sealed reports whether it may have a seal that matters without a descriptor. The target's object has none.
 func (o *object) sealed() bool {
-	seals, err := unix.FcntlInt(o.file.Fd(), unix.F_GET_SEALS, 0)
+	file, err := o.open()
+	if err != nil {
+		return true
+	}
+	defer func() { _ = file.Close() }()
+	seals, err := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0)
 	return err != nil || seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) != 0
 }
 
 func (o *object) scan() (change, error) {
-	data, err := o.file.data(o.runs[0].Span) // since reading a hole would fill it
-	return o.compare(data), err
+	file, err := o.open()
+	if err != nil {
+		return change{}, err
+	}
+	data, err := dataIn(file, o.runs[0].Span)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return change{}, err
+	}
+	return o.compare(data), nil
 }
 
-// unlessCut runs f, and reports whether it ended without reading past the end of a file that has been truncated.
-func unlessCut(f func()) (ended bool) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		failure := recover()
-		if _, fault := failure.(interface{ Addr() uintptr }); failure != nil && !fault {
-			panic(failure)
-		}
-	}()
-	f()
+func (o *object) look(s Span, use func([]byte)) (whole bool) {
+	file, err := o.open()
+	if err != nil {
+		return false
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	_, err = file.ReadAt(buffer[:s.Size()], int64(s.Start))
+	if errors.Join(err, file.Close()) != nil {
+		return false
+	}
+	use(buffer[:s.Size()])
 	return true
 }
-
-func (o *object) release() { _, _ = unix.Munmap(o.bytes), o.file.Close() }

@@ -16,17 +16,28 @@ import (
 // smallestProcess is the memory below which CRIU copies a process about as soon as it can inherit its pages.
 const smallestProcess = 2 << 20
 
-// maxHeirs bounds the threads that a restore takes. CRIU copies any further processes.
+// maxHeirs bounds the processes that are followed, each of which takes a thread in the restore. CRIU copies any further
+// processes, unless they share pages.
 const maxHeirs = 128
+
+// Options describe a tree and its move.
+type Options struct {
+	// Limit is the bytes of memory that the tree may have, or zero if there is no limit.
+	Limit uint64
+	// NoPools is why the target could not share staged pages between processes, or nil if it can.
+	NoPools error
+}
 
 // A Source copies the memory of one tree of processes.
 type Source struct {
-	forks forks
+	Options
+	forks   forks
+	planned bool // the first scan has chosen how shared pages travel
 
 	kernel   *kernel // nil until a process is large enough
 	trackers map[int]*tracker
 	objects  map[uint64]*object // by their inodes
-	retired  []interface{ release() }
+	retired  []*tracker
 	failures map[int]failure // to begin tracking each process
 	free     Span            // of the arena
 	annex    Span            // what is free of it
@@ -35,12 +46,14 @@ type Source struct {
 	missed   error                 // why a process was still not tracked at the freeze
 	writers  atomic.Pointer[[]int] // the tracked processes
 	unshared []Span                // of the arena, and yet to be made objects
-	frozen   map[Process]*frozen
+
+	frozen      map[Process]*frozen
+	frozenSizes []sized
 }
 
-// NewSource returns the source of a tree whose memory has a limit, or none if that is zero.
-func NewSource(limit uint64) *Source {
-	return &Source{forks: forks{limit: limit}, trackers: map[int]*tracker{}, failures: map[int]failure{}, objects: map[uint64]*object{}, free: Arena, annex: annex}
+// NewSource returns one that has yet to look at its tree.
+func NewSource(o Options) *Source {
+	return &Source{Options: o, trackers: map[int]*tracker{}, failures: map[int]failure{}, objects: map[uint64]*object{}, free: Arena, annex: annex}
 }
 
 // GaveUp returns why the private memory of the tree, or of a large process, is left to the dump, if it is.
@@ -61,10 +74,13 @@ type Round struct {
 func (s *Source) Scan(processes []Process) (r Round, err error) {
 	r.source, r.processes = s, processes
 	sizes := measure(processes)
-	if s.kernel == nil && s.gaveUp == nil && (slices.ContainsFunc(sizes, sized.worthTracking) || slices.ContainsFunc(processes, mayShare)) {
-		if s.gaveUp = checkTracking(); s.gaveUp == nil {
-			s.kernel, s.gaveUp = loadKernel()
-		}
+	s.forks.noteNew(sizes)
+	needsPools, err := s.plan(sizes)
+	if err != nil {
+		return r, err
+	}
+	if s.kernel == nil && s.gaveUp == nil && (needsPools || slices.ContainsFunc(sizes, sized.worthTracking) || slices.ContainsFunc(processes, mayShare)) {
+		s.kernel, s.gaveUp = loadTracking()
 	}
 	if s.kernel == nil {
 		return r, nil
@@ -72,9 +88,12 @@ func (s *Source) Scan(processes []Process) (r Round, err error) {
 	if _, _, err := s.findObjects(processes, true); err != nil {
 		return r, err
 	}
-	shared, err := s.scanObjects()
+	shared, err := s.scanObjects(false)
 	if s.gaveUp == nil {
 		if why := s.scan(processes, sizes, &r); why != nil {
+			for _, c := range r.changes { // The trackers no longer know of the pages that these would have dropped.
+				s.unwanted = append(s.unwanted, c.drop...)
+			}
 			s.giveUp(why)
 			r.changes, r.Early = nil, false
 		}
@@ -86,6 +105,38 @@ func (s *Source) Scan(processes []Process) (r Round, err error) {
 	return r, err
 }
 
+// plan chooses, once, between pools and CRIU for the pages that the tree shares. It reports whether CRIU would lose too many.
+func (s *Source) plan(all []sized) (needsPools bool, err error) {
+	first := !s.planned
+	s.planned = true
+	if !first || s.NoPools != nil || !s.forks.saveMuch(all) {
+		return false, nil
+	}
+	f, err := forecastGrowth(all, s.forks.mostSaved(all))
+	if err != nil {
+		return false, err
+	}
+	slack := negligible(s.forks.footprint(all))
+	if f.pooled > s.allowance(all) && f.dumped < f.pooled {
+		s.NoPools = errors.New("several generations of processes share it")
+	}
+	return f.dumped > slack, nil
+}
+
+func (s *Source) allowance(all []sized) uint64 { return allowance(s.forks.footprint(all), s.Limit) }
+
+// pools reports whether shared pages are to be looked for, and sent once.
+func (s *Source) pools(all []sized) bool { return s.NoPools == nil && s.forks.saveMuch(all) }
+
+// wouldSwell reports whether staging would give each process a copy of too much that they share. CRIU then does better.
+func (s *Source) wouldSwell(all []sized) bool {
+	return s.NoPools != nil && s.forks.mostSaved(all) > s.allowance(all)
+}
+
+func (s *Source) errForked() error {
+	return fmt.Errorf("its processes share much of their memory since a fork, and each would get a copy: %w", s.NoPools)
+}
+
 func (s *Source) giveUp(why error) {
 	s.gaveUp = why
 	s.retire(func(*tracker) bool { return true })
@@ -95,9 +146,13 @@ func (s *Source) giveUp(why error) {
 // findObjects is the kernel's. It retires the objects that can no longer be staged, and may take on new ones.
 func (s *Source) findObjects(processes []Process, adopt bool) (map[uint64][]view, map[Process][]area, error) {
 	views, areas, err := s.kernel.findObjects(processes)
+	if err != nil {
+		return nil, nil, err
+	}
 	for inode, o := range s.objects {
-		if views[inode] == nil || views[inode][0].fileSize != o.runs[0].Size() || o.sealed() {
-			s.unwanted, s.retired = append(s.unwanted, o.unwanted(nil)...), append(s.retired, o)
+		o.views = views[inode]
+		if !o.isShownBy(o.views) || o.sealed() {
+			s.unwanted = append(s.unwanted, o.unwanted(nil)...)
 			delete(s.objects, inode)
 		}
 	}
@@ -105,16 +160,19 @@ func (s *Source) findObjects(processes []Process, adopt bool) (map[uint64][]view
 		if !adopt || s.objects[inode] != nil {
 			continue
 		}
-		if o, err := openObject(v[0], &s.free); err == nil { // or CRIU copies that one
+		if o := newObject(v, &s.free); o != nil {
 			s.objects[inode], s.unshared = o, append(s.unshared, o.runs[0].inArena(o.runs[0].Span))
 		}
 	}
-	return views, areas, err
+	return views, areas, nil
 }
 
-func (s *Source) scanObjects() (changes []change, err error) {
+func (s *Source) scanObjects(frozen bool) (changes []change, err error) {
 	for _, o := range s.objects {
 		c, err := o.scan()
+		if errors.Is(err, errUnmapped) && !frozen { // The next round finds where it has gone.
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -129,10 +187,15 @@ func (r Round) Send(ctx context.Context, to io.Writer) error {
 }
 
 func (s *Source) scan(processes []Process, large []sized, r *Round) error {
+	if s.wouldSwell(large) && time.Since(s.forks.measured) > time.Second {
+		s.forks.measure(large)
+	}
 	// A fork that is there from the start is taken to last. A later one, such as a snapshot's, may soon end.
-	if r.Early = s.forks.shareTooMuch(large, true); r.Early && len(s.trackers) == 0 {
-		return errForked
-	} else if !r.Early {
+	r.Early = s.wouldSwell(large)
+	if r.Early && len(s.trackers) == 0 {
+		return s.errForked()
+	}
+	if !r.Early {
 		if err := s.track(processes, large, r); err != nil {
 			return err
 		}
@@ -142,20 +205,23 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 		return err
 	}
 	var writers []int
-	for _, t := range s.trackers {
-		runs := stageable(areas[t])
+	var found []*findings
+	for _, t := range s.orderedTrackers() {
+		t.noteSmall(areas[t])
 		t.register(areas[t])
-		c, err := t.scan(t.place(runs, &s.free), false)
+		f, err := t.scan(t.place(areas[t], &s.free), false)
 		if err != nil && !alive(t.mem) { // it has ended, or run another program, since the survey
 			s.retire(func(other *tracker) bool { return other == t })
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
-		r.changes, writers = append(r.changes, c), append(writers, t.PID)
+		found, writers = append(found, f), append(writers, t.PID)
 		s.unwanted = append(s.unwanted, t.findPatches(areas[t], &s.annex)...)
 		r.changes = append(r.changes, t.comparePatches()...)
 	}
+	r.changes = append(changesOf(found), r.changes...)
 	s.writers.Store(&writers)
 	return s.checkNoPins(processes)
 }
@@ -208,7 +274,7 @@ func (s *Source) track(processes []Process, large []sized, r *Round) error {
 			began := time.Now()
 			t, why := newTracker(p.Process, areas[0].memory)
 			if why == nil {
-				s.trackers[p.PID] = t
+				s.add(t, areas, s.pools(large))
 				delete(s.failures, p.PID)
 				break
 			}
@@ -246,7 +312,7 @@ func (s *Source) survey(processes []Process) (areas map[*tracker][]area, err err
 func (s *Source) retire(due func(*tracker) bool) {
 	for pid, t := range s.trackers {
 		if due(t) {
-			s.unwanted, s.retired = slices.Concat(s.unwanted, t.unwanted(nil), t.findPatches(nil, nil)), append(s.retired, t)
+			s.unwanted, s.retired = slices.Concat(s.unwanted, t.unwanted(nil), t.overlay.unwanted(nil), t.findPatches(nil, nil)), append(s.retired, t)
 			delete(s.trackers, pid)
 		}
 	}
@@ -263,11 +329,6 @@ func (s *Source) Release() {
 // Close leaves all the processes as they were.
 func (s *Source) Close() {
 	s.retire(func(*tracker) bool { return true })
-	for _, o := range s.objects {
-		o.release()
-	}
 	clear(s.objects)
 	s.Release()
 }
-
-var errForked = errors.New("its processes share much of their memory since a fork, and each would get a copy")

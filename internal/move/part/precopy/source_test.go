@@ -77,7 +77,7 @@ func spin() {
 
 // harass begins to track a process again and again, and throttles it.
 func harass(pid int) {
-	s, percent := NewSource(0), new(atomic.Int64)
+	s, percent := NewSource(Options{}), new(atomic.Int64)
 	must(s.Scan([]Process{{PID: pid}}))
 	percent.Store(50)
 	go s.Throttle(context.Background(), percent)
@@ -150,7 +150,7 @@ type mirror struct {
 
 func newMirror(t *testing.T) *mirror {
 	t.Parallel()
-	m := &mirror{puppet: start(t, "puppet"), source: NewSource(0)}
+	m := &mirror{puppet: start(t, "puppet"), source: NewSource(Options{})}
 	t.Cleanup(m.source.Close)
 	t.Cleanup(m.stage.Close)
 	m.mmap(base, size)
@@ -192,7 +192,7 @@ func (m *mirror) expectEqual() (sent uint64) {
 	must(0, m.stage.Receive(&stream))
 	got, want := make([]byte, size), make([]byte, size)
 	for _, a := range layout[0].Areas {
-		for _, s := range must(m.stage.Drain(a.Staged, &staged)) {
+		for _, s := range must(m.stage.Drain(layout[0], a.Staged, &staged)) {
 			if data := staged.Next(int(s.Size())); (Span{base, base + size}).Meets(s) {
 				copy(got[s.Start-base:], data)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 )
 
 // A Span is the addresses from Start up to End.
@@ -36,6 +37,14 @@ func (s Span) cut(unit uint64) iter.Seq[Span] {
 	}
 }
 
+func (s Span) bounds() Span { return s }
+
+// overlapping returns the items that meet a span. They are in order, and do not meet each other.
+func overlapping[T interface{ bounds() Span }](all []T, s Span) []T {
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].bounds().End > s.Start }):]
+	return all[:sort.Search(len(all), func(i int) bool { return all[i].bounds().Start >= s.End })]
+}
+
 // A set is spans in order, none of which touch.
 type set []Span
 
@@ -62,6 +71,17 @@ func (a set) size() (bytes uint64) {
 		bytes += s.Size()
 	}
 	return bytes
+}
+
+// marks says of each page of a span whether it is in the set.
+func (a set) marks(s Span) []bool {
+	marks := make([]bool, s.Size()/page)
+	for _, part := range overlapping(a, s) {
+		for at := max(part.Start, s.Start); at < min(part.End, s.End); at += page {
+			marks[(at-s.Start)/page] = true
+		}
+	}
+	return marks
 }
 
 func (a set) plus(b set) set { return setOf(slices.Concat(a, b)...) }

@@ -6,6 +6,8 @@ type staging struct {
 	held  set      // the pages that the target has, fresh or stale
 	stale set      // those that it was sent something else for
 	small set      // the areas that must not have huge pages
+	// pooled says that other processes may have pages in its runs.
+	pooled bool
 }
 
 // A change is what brings one up to date.
@@ -18,13 +20,18 @@ type change struct {
 	protect func(Span)
 }
 
-// unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a whole gap.
+// unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a
+// whole gap, unless another process may have pages there.
 func (t *staging) unwanted(kept set) (all []Span) {
 	gone := t.held.minus(kept)
 	if len(gone) == 0 {
 		return nil
 	}
-	for gap := range inRuns(set{{gone[0].Start, gone[len(gone)-1].End}}.minus(kept), t.runs) {
+	gaps := gone
+	if !t.pooled {
+		gaps = set{{gone[0].Start, gone[len(gone)-1].End}}.minus(kept)
+	}
+	for gap := range inRuns(gaps, t.runs) {
 		for len(gone) > 0 && gone[0].End <= gap.Start {
 			gone = gone[1:]
 		}

@@ -24,20 +24,34 @@ type tracker struct {
 	faults  *userfault
 
 	staging
-	extents []Staged // the places that its areas may have in the arena
+	overlay staging      // of the pages in pools that it neither supplies nor borrows
+	extents []Staged     // the places that its own areas may have in the arena
+	joined  []membership // in order
+	placed  []placedRun  // by the latest call of place
 	wasHuge set
 	patches []*patch
-	guards  set // that the last round found
 }
 
-func newTracker(p Process, memory uint64) (*tracker, error) {
-	t := &tracker{Process: p, memory: memory}
-	var errs [4]error
+// openTracker returns one that hears of no write, and so sends every page. It does not disturb the process.
+func openTracker(p Process, memory uint64) (*tracker, error) {
+	t := &tracker{Process: p, memory: memory, faults: new(userfault)}
+	var errs [3]error
 	t.mem, errs[0] = os.Open(procPath(p.PID, "mem")) // first, so that alive speaks for the others
 	t.pagemap.File, errs[1] = os.Open(procPath(p.PID, "pagemap"))
 	t.process, errs[2] = unix.PidfdOpen(p.PID, 0)
-	t.faults, errs[3] = openUserfault(p.PID)
 	if err := errors.Join(errs[:]...); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func newTracker(p Process, memory uint64) (*tracker, error) {
+	t, err := openTracker(p, memory)
+	if err != nil {
+		return nil, err
+	}
+	if t.faults, err = openUserfault(p.PID); err != nil {
 		t.close()
 		return nil, err
 	}
@@ -55,31 +69,84 @@ func alive(mem *os.File) bool {
 	return !errors.Is(err, io.EOF)
 }
 
-// place gives each run a place in the arena that is all of one piece, so that it becomes one area again. There is room
-// around it to grow. Any that the arena cannot hold is left out.
-func (t *tracker) place(runs set, free *Span) (placed []Staged) {
-	const margin, alignment = 4 << 30, 1 << 30
-	for _, run := range runs {
-		i := slices.IndexFunc(t.extents, func(e Staged) bool { return e.contains(run) })
-		if i < 0 {
-			around := Span{run.Start - min(run.Start, margin), run.End + margin}.inner(alignment)
-			if around.Size() > free.Size() {
-				continue
-			}
-			i, t.extents = len(t.extents), append(t.extents, Staged{around, free.Start})
-			free.Start += around.Size()
+// A placedRun is adjacent areas, and the extent that has their pages.
+type placedRun struct {
+	Span
+	extent Staged
+}
+
+// place gives each run a place in the arena that is all of one piece, so that it becomes one area again. Only the pieces that
+// have joined a pool lie apart. Any that the arena cannot hold is left out.
+func (t *tracker) place(areas []area, free *Span) (runs []Staged) {
+	t.placed = nil
+	for _, run := range stageable(areas) {
+		pieces := []Span{run}
+		if len(overlapping(t.joined, run)) > 0 {
+			pieces = separable(run, areas)
 		}
-		placed = append(placed, Staged{run, t.extents[i].inArena(run).Start})
+		for _, piece := range pieces {
+			extent, found := t.poolFor(piece)
+			if !found {
+				extent, found = t.extentFor(run, free)
+			}
+			switch last := len(t.placed) - 1; {
+			case !found:
+			case last >= 0 && t.placed[last].End == piece.Start && t.placed[last].extent == extent:
+				t.placed[last].End = piece.End
+			default:
+				t.placed = append(t.placed, placedRun{piece, extent})
+			}
+		}
 	}
-	return placed
+	for _, run := range t.placed {
+		runs = append(runs, Staged{run.Span, run.extent.inArena(run.Span).Start})
+	}
+	return runs
+}
+
+func (t *tracker) poolFor(piece Span) (extent Staged, found bool) {
+	for _, m := range overlapping(t.joined, piece) {
+		if m.extent.contains(piece) {
+			return m.extent, true
+		}
+	}
+	return Staged{}, false
+}
+
+// extentFor returns one of the tracker's own that holds a run. A new one has room around it to grow.
+func (t *tracker) extentFor(run Span, free *Span) (extent Staged, found bool) {
+	const margin, alignment = 4 << 30, 1 << 30
+	if i := slices.IndexFunc(t.extents, func(e Staged) bool { return e.contains(run) }); i >= 0 {
+		return t.extents[i], true
+	}
+	around := Span{run.Start - min(run.Start, margin), run.End + margin}.inner(alignment)
+	if around.Size()+callRoom > free.Size() {
+		return Staged{}, false
+	}
+	extent = Staged{around, free.Start}
+	t.extents = append(t.extents, extent)
+	free.Start += around.Size()
+	return extent, true
 }
 
 // scanPiece bounds the time for which a process cannot map memory.
 const scanPiece = 128 << 20
 
+// findings are what one scan has found in a process's runs.
+type findings struct {
+	*tracker
+	runs []Staged
+	// data has the pages that hold any, and clean those that have not changed since the last scan.
+	data, clean, guards set
+	// shareOut fills in these: the pages that go to the arena, those that go to the overlay, and others' pages in its runs.
+	supplies, overlays, foreign set
+	// lent covers those of supplies that others may borrow.
+	lent set
+}
+
 // scan finds what has changed since the last. It lists every page that holds data, and not only the written ones, so that
 // it also sees those that have gone. Unless the process is frozen, it protects them again.
-func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
+func (t *tracker) scan(runs []Staged, frozen bool) (*findings, error) {
 	var covered set
 	for _, r := range runs {
 		covered.add(r.Span)
@@ -113,21 +180,39 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 			}
 		})
 	})
-	var data, clean, wasHuge set
+	f := &findings{tracker: t, runs: runs}
+	var wasHuge set
 	for _, p := range pieces {
 		if p.err != nil {
-			return change{}, p.err
+			return nil, p.err
 		}
-		data.add(p.data...)
-		clean.add(p.clean...)
-		t.guards.add(p.guards...)
+		f.data.add(p.data...)
+		f.clean.add(p.clean...)
+		f.guards.add(p.guards...)
 		wasHuge.add(p.huge...)
 	}
 	t.wasHuge = t.wasHuge.plus(wasHuge)
-	kept := t.held.within(data).minus(displaced(t.runs, runs))
-	c := change{&t.staging, t.read, data.minus(kept.within(clean).minus(t.stale).minus(t.faults.takeMoved())), t.unwanted(kept), t.protect}
-	t.runs, t.held, t.stale = runs, data, nil
-	return c, nil
+	f.clean = f.clean.minus(t.faults.takeMoved())
+	return f, nil
+}
+
+// changesOf returns what brings the target up to date with some scans.
+func changesOf(all []*findings) (changes []change) {
+	shareOut(all)
+	for _, f := range all {
+		changes = append(changes, f.update(&f.staging, f.runs, f.supplies), f.update(&f.overlay, f.overlay.runs, f.overlays))
+		// A huge page stays whole while any process has a part of it, so each later write to a shared one would cost a page more.
+		f.small = f.small.plus(f.lent.minus(f.wasHuge))
+	}
+	return changes
+}
+
+// update returns the change that leaves a staging with some pages, in some runs.
+func (f *findings) update(s *staging, runs []Staged, pages set) change {
+	kept := s.held.within(pages).minus(displaced(s.runs, runs))
+	c := change{staging: s, read: f.read, send: pages.minus(kept.within(f.clean).minus(s.stale)), drop: s.unwanted(kept), protect: f.protect}
+	s.runs, s.held, s.stale = runs, pages, nil
+	return c
 }
 
 // guardsBeside finds a process's guard pages in all but some runs.
@@ -172,12 +257,8 @@ func displaced(old, runs []Staged) (moved set) {
 // in two, which fails its mremap. So each call covers all that lies between two areas that cannot be registered.
 func (t *tracker) register(areas []area) {
 	const lowest, highest = 64 << 10, 1<<47 - page
-	t.small = nil
 	start, due := uint64(lowest), false
 	for _, a := range append(slices.Clip(areas), area{Span: Span{highest, highest}, flags: unregistrable}) {
-		if a.flags&noHuge != 0 {
-			t.small.add(a.Span)
-		}
 		if a.flags&unregistrable == 0 && !a.kernels() {
 			due = due || a.anonymous() && a.flags&registered == 0
 			continue
@@ -186,6 +267,16 @@ func (t *tracker) register(areas []area) {
 			_ = t.faults.register(Span{start, a.Start}) // or such an area has come since, and the next round goes round it
 		}
 		start, due = a.End, false
+	}
+}
+
+// noteSmall finds the areas that have asked not to get huge pages.
+func (t *tracker) noteSmall(areas []area) {
+	t.small = nil
+	for _, a := range areas {
+		if a.flags&noHuge != 0 {
+			t.small.add(a.Span)
+		}
 	}
 }
 
@@ -207,6 +298,9 @@ func (t *tracker) release() {
 		}
 	}
 	_ = t.faults.Close()
+	if t.pooled { // To collapse a shared page would copy it.
+		t.wasHuge = nil
+	}
 	for _, s := range t.wasHuge { // a write to a protected one has split it
 		var data set
 		_ = t.pagemap.scan(s, 0, func(r region) { data.add(r.Span) })
@@ -224,8 +318,11 @@ func (t *tracker) close() {
 }
 
 // collapse gives a span of a process huge pages, if the machine has any to spare.
-func collapse(pidfd int, s Span) {
-	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&[2]uint64{s.Start, s.Size()})), 1, unix.MADV_COLLAPSE, 0, 0)
+func collapse(pidfd int, s Span) { advise(pidfd, s, unix.MADV_COLLAPSE) }
+
+// advise gives advice that the kernel is free to ignore, so it has no error.
+func advise(pidfd int, s Span, advice uintptr) {
+	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&[2]uint64{s.Start, s.Size()})), 1, advice, 0, 0)
 }
 
 // workers returns how many threads scan, read or write at once, and lets the runtime run so many.

@@ -73,7 +73,7 @@ func (f *frame) read(from io.Reader) (err error) {
 	}
 	for b := range slices.Chunk(f.buffer[:f.Spans*spanSize], spanSize) {
 		s := Span{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
-		if !Arena.contains(s) && !annex.contains(s) || s.inner(page) != s {
+		if !Arena.contains(s) && !annex.contains(s) && !overlays.contains(s) || s.inner(page) != s {
 			return fmt.Errorf("a frame of memory has the span %#x", s)
 		}
 		f.spans = append(f.spans, s)
@@ -90,37 +90,76 @@ func (f *frame) read(from io.Reader) (err error) {
 
 // Receive applies what a Source has written.
 func (s *Stage) Receive(from io.Reader) error {
-	var puts errgroup.Group
-	puts.SetLimit(workers())
-	var failed atomic.Bool
-	for !failed.Load() {
+	r := receiver{Stage: s}
+	r.puts.SetLimit(workers())
+	for !r.failed.Load() {
 		f := frame{buffer: buffers.Get().(*[bufferSize]byte)}
 		err := f.read(from)
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		var into store
-		if err == nil && f.Op != opDrop {
-			into, err = s.open(f.spans)
+		if err == nil {
+			err = r.apply(&f)
 		}
 		if err != nil {
-			return errors.Join(err, puts.Wait())
+			return errors.Join(err, r.puts.Wait())
 		}
-		if f.data == nil {
-			buffers.Put(f.buffer)
-			if err := errors.Join(puts.Wait(), s.arrange(f.Op, f.spans)); err != nil {
-				return err
-			}
-			continue
-		}
-		puts.Go(func() error {
-			defer buffers.Put(f.buffer)
-			if err := into.put(f.spans, f.data, f.Op == opPutHuge); err != nil {
-				failed.Store(true)
-				return fmt.Errorf("keep the task's memory, which may have passed its limit: %w", err)
-			}
-			return nil
-		})
 	}
-	return puts.Wait()
+	if err := r.puts.Wait(); err != nil {
+		return err
+	}
+	return r.expectHuge(false)
+}
+
+// A receiver applies the frames of one stream. Puts run side by side, and all else waits for them.
+type receiver struct {
+	*Stage
+	puts   errgroup.Group
+	failed atomic.Bool
+	huge   bool // the store allows huge pages
+}
+
+func (r *receiver) apply(f *frame) (err error) {
+	var into store
+	if f.Op != opDrop {
+		if into, err = r.open(f.spans); err != nil {
+			return err
+		}
+	}
+	if f.data == nil {
+		buffers.Put(f.buffer)
+		if err := r.puts.Wait(); err != nil {
+			return err
+		}
+		if err := r.expectHuge(false); err != nil { // since khugepaged could fill sparse parts of the arena between rounds
+			return err
+		}
+		return r.arrange(f.Op, f.spans)
+	}
+	if into == r.store {
+		if err := r.expectHuge(f.Op == opPutHuge); err != nil {
+			return err
+		}
+	}
+	r.puts.Go(func() error {
+		defer buffers.Put(f.buffer)
+		if err := into.put(f.spans, f.data, f.Op == opPutHuge); err != nil {
+			r.failed.Store(true)
+			return fmt.Errorf("keep the task's memory, which may have passed its limit: %w", err)
+		}
+		return nil
+	})
+	return nil
+}
+
+// expectHuge readies the store for puts of whole huge pages, or for others.
+func (r *receiver) expectHuge(huge bool) error {
+	if huge == r.huge {
+		return nil
+	}
+	if err := r.puts.Wait(); err != nil {
+		return err
+	}
+	r.huge = huge
+	return r.store.allowHuge(huge)
 }

@@ -1,0 +1,73 @@
+package criu
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/move/part/precopy"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/mover"
+)
+
+// This file keeps a move from making a task larger, which could get it killed at its limit long after the commit.
+
+// footprintName is the file among a tree's images that holds the source's precopy.Footprint.
+const footprintName = "footprint.json"
+
+func sendFootprint(f precopy.Footprint, tree Tree, out *sender) error {
+	return out.stream(imagePrefix(tree)+footprintName, func(to io.Writer) error { return json.NewEncoder(to).Encode(f) })
+}
+
+// compareFootprint fails if restored processes take more memory than the source's.
+func compareFootprint(images Images, restored []precopy.Process) error {
+	var source precopy.Footprint
+	err := images.readJSON(footprintName, &source)
+	if gone(err) { // A source of 0.6 sends none.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return source.Compare(restored)
+}
+
+// listTrees returns the workload's trees at the source, each marked with what its target may lack.
+func (p *Pipeline) listTrees(ctx context.Context, t mover.Task) ([]Tree, error) {
+	trees, err := p.workload.Trees(ctx, t)
+	for i := range trees {
+		trees[i].oldTarget = version.Number(t.Version) <= version.V6
+	}
+	return trees, err
+}
+
+// memoryOptions describes a tree to package precopy.
+func memoryOptions(tree Tree) precopy.Options {
+	o := precopy.Options{Limit: tree.memoryLimit}
+	if tree.oldTarget {
+		o.NoPools = errors.New("that needs cluster version 0.7, which `perch upgrade finish` sets")
+	}
+	return o
+}
+
+// checkStaysShared fails if the pages that a tree's processes share could not stay shared.
+func checkStaysShared(tree Tree) error {
+	processes, err := parentsFirst(tree)
+	if err != nil {
+		return err
+	}
+	o := memoryOptions(tree)
+	if len(processes) > 1 {
+		if err := eachHidden(tree, func(_, first hidden.Thread, _ status) error {
+			if first.OrphanSignal != 0 { // See canInherit.
+				o.NoPools = errors.New("its first process uses PR_SET_PDEATHSIG")
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return precopy.CheckSharing(processes, o)
+}

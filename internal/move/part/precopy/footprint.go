@@ -1,0 +1,70 @@
+package precopy
+
+import (
+	"fmt"
+	"runtime"
+)
+
+// A task that arrives larger than it left may be killed at its limit long after its move has committed. This file says how
+// much it may grow, and compares the restored copy with the source.
+
+const mebibyte = 1 << 20
+
+// negligibleShare is the part of some memory whose sharing is not worth the copying that it takes to keep it.
+const negligibleShare = 32
+
+// negligible returns the growth that a move does not try to avoid, for a tree of some size.
+func negligible(size uint64) uint64 { return max(size/negligibleShare, 4*mebibyte) }
+
+// allowance returns the growth beyond which a tree is not moved. Its limit is zero if it has none.
+func allowance(size, limit uint64) uint64 {
+	const share, least = 16, 64 * mebibyte
+	allowed := max(size/share, least)
+	if limit == 0 {
+		return allowed
+	}
+	room := limit - min(limit, size)
+	return min(allowed, limit/share, room/2)
+}
+
+// A Footprint is the anonymous memory of a tree that cannot run, in bytes.
+type Footprint struct {
+	// Resident counts a page once for each process that has it.
+	Resident uint64
+	// Saved is how much of that is counted more than once. It is zero where that is too little to be worth measuring.
+	Saved uint64
+	// Allowance is how much larger the copy may be.
+	Allowance uint64
+}
+
+// Footprint measures the tree, after Freeze. It may run beside the dump and SendRest.
+func (s *Source) Footprint() Footprint {
+	var f Footprint
+	f.Resident, _ = resident(s.frozenSizes)
+	if s.forks.mostSaved(s.frozenSizes) > s.allowance(s.frozenSizes) {
+		f.Saved = min(savedBySharing(s.frozenSizes), f.Resident)
+	}
+	f.Allowance = allowance(f.Resident-f.Saved, s.Limit) + measuringError(len(s.frozenSizes))
+	return f
+}
+
+// measuringError covers the pages that CRIU touches in each process, and the counts that each processor has yet to add to
+// what /proc shows before Linux 6.16.
+func measuringError(processes int) uint64 {
+	const touched = 32 * page
+	cpus := uint64(runtime.NumCPU())
+	return 2*mebibyte + uint64(processes)*touched + cpus*max(32, 2*cpus)*page
+}
+
+// Compare fails if a restored tree, which has yet to run, takes more memory than its source.
+func (f Footprint) Compare(restored []Process) error {
+	all := measure(restored)
+	size, _ := resident(all)
+	if f.Saved > 0 {
+		size -= min(size, savedBySharing(all))
+	}
+	if had := f.Resident - f.Saved; size > had+f.Allowance {
+		return fmt.Errorf("the restored copy takes %d MiB of memory where the task has %d MiB, and could be killed at its limit", size/mebibyte, had/mebibyte)
+	}
+	return nil
+}

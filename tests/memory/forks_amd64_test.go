@@ -1,0 +1,147 @@
+package memory
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover"
+)
+
+// newFamily starts testdata/family.c.
+func newFamily(t *testing.T, args string) *rig {
+	r := startRig(t, "family", strings.Fields(args)...)
+	r.awaitName("ready", "loaded")
+	return r
+}
+
+// footprint returns the bytes of anonymous memory that a copy takes, with each shared page counted once.
+func (c *instance) footprint() (bytes int64) {
+	for _, process := range c.processes() {
+		var kilobytes int64
+		_, rest, _ := strings.Cut(c.read(process, "smaps_rollup"), "Pss_Anon:")
+		must(fmt.Sscan(rest, &kilobytes))
+		bytes += kilobytes << 10
+	}
+	return bytes
+}
+
+// moveFamily fails unless the copies are equal, and the target's is at most 3% and a MiB larger. It returns the source's size.
+func (r *rig) moveFamily(m *move) (size int64) {
+	r.Helper()
+	if err := r.try(m, func(source, target *instance) {
+		size = source.footprint()
+		if after := target.footprint(); after > size+size*3/100+mebibyte {
+			r.Errorf("%d KiB have become %d KiB", size>>10, after>>10)
+		}
+		r.compare(source, target)
+	}); err != nil {
+		r.Fatal(err)
+	}
+	return size
+}
+
+func TestSharedPagesAreSentOnceAndStayShared(t *testing.T) {
+	for _, args := range []string{"32 4", "32 4 huge", "32 4 same-bounds area-below", "32 4 parent-rewrites", "32 4 parent-frees", "32 1"} {
+		t.Run(args, func(t *testing.T) {
+			r := newFamily(t, args)
+			for _, aborts := range []bool{true, false, false} {
+				m := &move{aborts: aborts}
+				if size := r.moveFamily(m); m.ahead > size+size/8 || m.frozen > size/8 {
+					t.Errorf("for %d MiB, %d MiB were sent ahead, and %d MiB in the freeze", size/mebibyte, m.ahead/mebibyte, m.frozen/mebibyte)
+				}
+			}
+		})
+	}
+}
+
+func TestPagesThatAreNotCopiedAheadStayShared(t *testing.T) {
+	for name, args := range map[string]string{
+		"writes that cannot be tracked":       "32 4 direct",
+		"processes too small to be tracked":   "1 40",
+		"more processes than are tracked":     "3 140",
+		"several generations":                 "64 4 same-bounds generations",
+		"a target that cannot bequeath pages": "32 4 same-bounds watches-parent",
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newFamily(t, args)
+			r.moveFamily(new(move))
+			r.moveFamily(new(move))
+		})
+	}
+}
+
+func TestAForkInMidMoveSharesWhatHasBeenSent(t *testing.T) {
+	r := newFamily(t, "64 4 later")
+	m := &move{ready: func() {
+		r.signal(r.processes()[0], unix.SIGUSR1)
+		r.awaitName("ready")
+	}}
+	if size := r.moveFamily(m); m.ahead+m.frozen > size+size/8 {
+		t.Errorf("for %d MiB, %d MiB were sent", size/mebibyte, (m.ahead+m.frozen)/mebibyte)
+	}
+}
+
+// An oldCluster is a source whose agent has not reached version 0.7.
+type oldCluster struct{ mover.Mover }
+
+func (o oldCluster) PrepareCheckpoint(ctx context.Context, t mover.Task, to io.Writer) error {
+	t.Version = 6
+	return o.Mover.PrepareCheckpoint(ctx, t, to)
+}
+
+func TestForATargetOf06SharedPagesAreDumped(t *testing.T) {
+	for _, args := range []string{"96 4 same-bounds", "96 4 same-bounds later"} {
+		t.Run(args, func(t *testing.T) {
+			r := newFamily(t, args)
+			r.Mover = oldCluster{r.Mover}
+			m := &move{ready: func() {
+				r.signal(r.processes()[0], unix.SIGUSR1)
+				r.awaitName("ready")
+			}}
+			if size := r.moveFamily(m); m.frozen < size || !strings.Contains(m.warnings, "in the freeze") {
+				t.Errorf("%d MiB were dumped, with the warning %q", m.frozen/mebibyte, m.warnings)
+			}
+		})
+	}
+}
+
+func TestWhatWouldSwellIsRefusedBeforeTheFreeze(t *testing.T) {
+	for _, c := range []struct {
+		args    string
+		version uint8
+		reason  string
+	}{
+		{"64 4 moves-it", 7, "different addresses"},
+		{"64 4 watches-parent", 7, "PR_SET_PDEATHSIG"},
+		{"64 4", 6, "version 0.7"},
+		{"64 4 same-bounds area-below", 6, "version 0.7"},
+	} {
+		t.Run(c.args, func(t *testing.T) {
+			r, asked := newFamily(t, c.args), task
+			asked.Version = c.version
+			report, err := mover.Check(t.Context(), r.Mover, asked)
+			if err != nil || len(report.Obstacles) != 1 || !strings.Contains(report.Obstacles[0].Reason, c.reason) {
+				t.Error("the check gave", report.Obstacles, err)
+			}
+			if err := r.PrepareCheckpoint(t.Context(), asked, io.Discard); err == nil || !strings.Contains(err.Error(), c.reason) {
+				t.Error("the preparation gave", err)
+			}
+		})
+	}
+}
+
+func TestACopyThatHasSwollenIsNotCommitted(t *testing.T) {
+	r := newFamily(t, "64 4 moves-it later") // Its forks come after the checks.
+	err := r.tryMove(&move{ready: func() {
+		r.signal(r.processes()[0], unix.SIGUSR1)
+		r.awaitName("ready")
+	}})
+	if err == nil || !strings.Contains(err.Error(), "the restored copy takes") {
+		t.Error("the move gave", err)
+	}
+}
