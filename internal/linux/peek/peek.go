@@ -13,6 +13,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/btf"
+	"golang.org/x/sys/unix"
 )
 
 // A Builder gathers a program's instructions, and the names that the kernel lacks.
@@ -62,18 +63,26 @@ func (b *Builder) Call(name string) {
 
 // Load gives the kernel the instructions so far, as a tracing program. The builder can then make another.
 func (b *Builder) Load(name string, how ebpf.AttachType, to string) (*ebpf.Program, error) {
-	code := b.code
-	if b.code = nil; b.err != nil {
+	return b.load(&ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: how, AttachTo: to})
+}
+
+// LoadCallable is like Load, for a program that runs in its caller's thread. It needs Linux 5.14.
+func (b *Builder) LoadCallable(name string) (*ebpf.Program, error) {
+	return b.load(&ebpf.ProgramSpec{Name: name, Type: ebpf.Syscall, Flags: unix.BPF_F_SLEEPABLE})
+}
+
+func (b *Builder) load(spec *ebpf.ProgramSpec) (*ebpf.Program, error) {
+	spec.Instructions, spec.License = b.code, license
+	b.code = nil
+	if b.err != nil {
 		return nil, b.err
 	}
-	loaded, err := ebpf.NewCollectionWithOptions(&ebpf.CollectionSpec{Programs: map[string]*ebpf.ProgramSpec{name: {
-		Name: name, Type: ebpf.Tracing, AttachType: how, AttachTo: to,
-		Instructions: code, License: license,
-	}}}, ebpf.CollectionOptions{Cache: b.cache})
+	all := &ebpf.CollectionSpec{Programs: map[string]*ebpf.ProgramSpec{spec.Name: spec}}
+	loaded, err := ebpf.NewCollectionWithOptions(all, ebpf.CollectionOptions{Cache: b.cache})
 	if err != nil {
 		return nil, err
 	}
-	return loaded.Programs[name], nil
+	return loaded.Programs[spec.Name], nil
 }
 
 // A Field is so many bytes, at an offset from a pointer.
@@ -117,6 +126,19 @@ func (b *Builder) Find(structure string, names ...string) []Field {
 func (b *Builder) way(structure, name string) []Field {
 	var in *btf.Struct
 	if b.kernel == nil || b.kernel.TypeByName(structure, &in) != nil {
+		return nil
+	}
+	return wayTo(in, name)
+}
+
+// FindInModule is Find for a structure of a module, which may be built in. It returns nil if there is no such member.
+func (b *Builder) FindInModule(module, structure, name string) []Field {
+	if way := b.way(structure, name); way != nil {
+		return way
+	}
+	var in *btf.Struct
+	types, err := b.cache.Module(module)
+	if err != nil || types.TypeByName(structure, &in) != nil {
 		return nil
 	}
 	return wayTo(in, name)

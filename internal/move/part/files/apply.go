@@ -55,12 +55,12 @@ func (r *Receiver) checkUnused(s spot, now status, anyHolder bool) error {
 	}
 	who := u.rival(s.path, now, true)
 	if who == "" && anyHolder {
-		who = u.holders[now.id()]
+		who = u.holder(now)
 	}
 	if who != "" {
 		return taken(who, s.path)
 	}
-	return nil
+	return u.unsearched
 }
 
 func taken(who, path string) error {

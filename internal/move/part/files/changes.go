@@ -9,23 +9,26 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/inodes"
 )
 
 // A file's times do not show every change. Two writes in one tick of the clock have one time. A write through a mapping
-// sets none if its page is dirty already, and in a tmpfs never does. So a file is read again if it is mapped for
-// writing, was so when it was read, or has set off its watch. Otherwise one of these must show that it is unchanged:
+// sets none if its page is dirty already, and in a tmpfs never does. So a file is read again if the task has it mapped for
+// writing, or if it has set off its watch. Otherwise one of these must show that it is unchanged:
 //
-//   - It has a watch, which the last close or unmapping of any writer would have set off. An overlay's hears no unmapping.
+//   - It had no writer when it was read, and the task has none now. Any that came and went would have set off its watch.
+//     That does not hold in an overlay, whose watch hears no unmapping.
 //   - It is on a disk, had no writer when it was read, and was old enough then that a new one would change its time.
+//   - The same, though it was open for writing, if it was not mapped. Its watch hears the end of a write that had begun.
 //
-// One that is open for writing needs both, but for having no writer.
+// The kernel says what writers a file has as it is read. A list of the task's holds would not do, since the task then runs.
 
-const (
-	// coarsest is the longest tick of any file system's clock.
-	coarsest = 2 * time.Second
-	// minWatched is the size below which a file whose times would do gets a watch only among the first spareWatches.
-	minWatched, spareWatches = 64 << 10, 2048
-)
+// coarsest is the longest tick of any file system's clock. It is a variable so that tests need not wait so long.
+var coarsest = 2 * time.Second
+
+// minWatched is the size below which a file whose times would do gets a watch only among the first spareWatches.
+const minWatched, spareWatches = 64 << 10, 2048
 
 // maxWatches leaves the machine most of its own. The kernel allows at least 8,192.
 var maxWatches = sync.OnceValue(func() int {
@@ -110,12 +113,29 @@ func (p *pass) unchanged(c *copied, now status) bool {
 	return p.watcher.quiet[c.watch] && (c.idle || c.audible && !p.writable[now.inode])
 }
 
-// settled reports whether the times of a file that this round reads will show any later change.
-func (p *pass) settled(s status, inMemory bool) bool {
-	return p.idle(s, inMemory) && !p.writable[s.inode]
+// isOld reports whether any change from now on will give a file another time.
+func (p *pass) isOld(s status) bool {
+	return time.Unix(s.ctime.Unix()).Before(p.began.Add(-coarsest))
 }
 
-func (p *pass) idle(s status, inMemory bool) bool {
-	old := time.Unix(s.ctime.Unix()).Before(p.began.Add(-coarsest))
-	return old && !p.mapped[s.inode] && (!inMemory || !s.isRegular())
+// newCopy returns the record of a regular file that is about to be read, with the evidence that later rounds may go by.
+func (p *pass) newCopy(n *name, f *os.File, now status) (_ *copied, err error) {
+	c := &copied{status: now}
+	if p.final {
+		return c, nil
+	}
+	w, unknown := inodes.Of(int(f.Fd()))
+	timed := unknown == nil && !w.InMemory && w.Mappings == 0
+	unwritten := unknown == nil && !w.Any()
+	if spare := len(p.watcher.quiet) < spareWatches; spare || now.size >= minWatched || !timed || !unwritten || !p.isOld(now) {
+		c.watch = p.watcher.add(f, anyChange)
+		if c.status, err = fstat(f); err != nil {
+			return nil, err
+		}
+	}
+	c.idle = timed && p.isOld(c.status)
+	c.settled = c.idle && unwritten
+	// Without the kernel's count, only the task's own writers are known.
+	c.audible = !n.channel.overlay && (unwritten || unknown != nil && !p.writable[now.inode])
+	return c, nil
 }

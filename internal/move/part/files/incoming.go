@@ -154,7 +154,7 @@ func (r *Receiver) vacateFor(p *place, s spot, writable bool) (*status, error) {
 			return nil, err
 		} else if who := u.owner(s.path); writable && who != "" {
 			return nil, taken(who, s.path)
-		} else if now, err := s.stat(); !writable && err == nil && cmp.Or(u.rival(s.path, now, true), u.holders[now.id()]) != "" {
+		} else if now, err := s.stat(); !writable && err == nil && cmp.Or(u.rival(s.path, now, true), u.holder(now)) != "" {
 			return &now, nil // though the task left it, since another reads it too
 		}
 	}

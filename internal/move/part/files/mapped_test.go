@@ -1,9 +1,12 @@
 package files
 
 import (
+	"fmt"
 	"os"
 	"runtime/debug"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -59,6 +62,96 @@ func TestAnUnlistedWriterLosesNoWrite(t *testing.T) {
 	must(t, unix.Munmap(page), m.step(true))
 	m.commit(t)
 	alike(t, picture(t, a.dir), picture(t, b.dir))
+}
+
+// age waits until the files that exist are old enough to be trusted by their times. It shortens that, since any sync on
+// the machine would meanwhile clean their pages, and so make the next write set a time. The test must be isolated.
+func age() {
+	coarsest = 20 * time.Millisecond
+	for began := coarseNow(); coarseNow().Sub(began) <= coarsest; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// A list of a running process's mappings misses one that mremap moves or mprotect divides meanwhile. Here the list of the
+// first round is empty.
+func TestAMappingThatARoundMissesLosesNoWrite(t *testing.T) {
+	for _, tree := range []string{"layer", "volume"} {
+		t.Run(tree, func(t *testing.T) {
+			if !isolated(t) {
+				return
+			}
+			watchSyncs(t)
+			a, b := pair(t, Tree{Kind: Own})
+			if fill(t, b.dir); tree == "layer" {
+				a, b = layers(t, "")
+			}
+			path := fill(t, a.dir, "state", "one") + "/state"
+			f, err := os.OpenFile(path, os.O_RDWR, 0)
+			must(t, err, f.Sync())
+			page, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			must(t, err)
+			page[0]++
+			if tree == "layer" { // elsewhere the unmapping would then set off the watch
+				must(t, f.Close())
+			}
+			age()
+			missed := true
+			a.task.Processes = func() ([]int, error) {
+				if missed {
+					return nil, nil
+				}
+				return ownProcess()
+			}
+			m := begin(a, b)
+			must(t, m.step(false))
+			missed = false
+			page[0]++
+			must(t, unix.Munmap(page), m.step(true))
+			m.commit(t)
+			alike(t, picture(t, a.dir), picture(t, b.dir))
+			f.Close()
+		})
+	}
+}
+
+// The link in /proc/PID/map_files keeps the mode of the first mapping that was looked up at its addresses.
+func TestAMappingThatTakesAReadersPlaceLosesNoWrite(t *testing.T) {
+	for _, system := range []string{"disk", "tmpfs", "layer"} {
+		for _, atFreeze := range []int{unix.PROT_READ | unix.PROT_WRITE, unix.PROT_READ, unix.PROT_NONE} {
+			t.Run(fmt.Sprint(system, atFreeze), func(t *testing.T) {
+				if !isolated(t) {
+					return
+				}
+				watchSyncs(t)
+				a, b := pair(t, Tree{Kind: Own})
+				switch fill(t, b.dir); system {
+				case "tmpfs":
+					mount(t, "tmpfs", a.dir, "tmpfs", 0, "")
+				case "layer":
+					a, b = layers(t, "")
+				}
+				a.task.Processes = ownProcess
+				path := fill(t, a.dir, "state", "one") + "/state"
+				page := mapFile(t, path, unix.PROT_READ, unix.MAP_SHARED)
+				m := begin(a, b)
+				must(t, m.step(false))
+				f, err := os.OpenFile(path, os.O_RDWR, 0)
+				must(t, err, f.Sync())
+				_, err = unix.MmapPtr(int(f.Fd()), 0, unsafe.Pointer(&page[0]), uintptr(len(page)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+				must(t, err, f.Close())
+				page[0]++
+				if system != "tmpfs" {
+					age()
+				}
+				must(t, m.step(false))
+				page[0]++
+				must(t, unix.Mprotect(page, atFreeze), m.step(true))
+				m.commit(t)
+				alike(t, picture(t, a.dir), picture(t, b.dir))
+			})
+		}
+	}
 }
 
 func TestAWriteIsFoundAfterItsFileIsCopiedUp(t *testing.T) {

@@ -204,14 +204,14 @@ func (p *pass) sendDir(n, old *name) error {
 	if !known || !old.equal(n.attrs) {
 		p.put(n.channel, message{op: opDir, flags: flagIf(n.exact, flagExact), path: n.rel, attrs: n.attrs})
 	}
-	p.files[n.key()] = &copied{status: n.status, settled: err == nil && p.settled(n.status, false)}
+	p.files[n.key()] = &copied{status: n.status, settled: err == nil && p.isOld(n.status)}
 	return err
 }
 
 func (p *pass) sendNode(n *name, s spot, old *copied) error {
 	c := new(copied)
 	if err := s.pinned(n.kind(), func(node pin, now status) (err error) {
-		c.status, c.settled = now, p.settled(now, false)
+		c.status, c.settled = now, p.isOld(now)
 		if c.xattrs, err = node.xattrs(); err == nil && n.kind() == unix.S_IFLNK {
 			c.target, err = node.readlink()
 		}
@@ -258,14 +258,11 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 		return err
 	}
 	defer func() { _ = f.Close() }()
-	c := &copied{audible: !n.channel.overlay && !p.mapped[now.inode]}
-	if spare := len(p.watcher.quiet) < spareWatches; !p.final && (spare || now.size >= minWatched || !p.settled(now, n.channel.inMemory)) {
-		c.watch = p.watcher.add(f, anyChange)
-		if now, err = fstat(f); err != nil {
-			return err
-		}
+	c, err := p.newCopy(n, f, now)
+	if err != nil {
+		return err
 	}
-	c.status, c.settled, c.idle = now, p.settled(now, n.channel.inMemory), p.idle(now, n.channel.inMemory)
+	now = c.status
 	if c.xattrs, err = pinOf(int(f.Fd()), s.path).xattrs(); err != nil {
 		return err
 	}

@@ -564,14 +564,14 @@ func (r *Receiver) checkArrived() error {
 		}
 		if err := r.checkIntact(path, a); err != nil {
 			return err
-		} else if r.final && a.writable && a.attrs.isRegular() && (a.own == nil || !a.own.late) {
+		} else if r.final && a.attrs.isRegular() && (a.own == nil && a.writable || a.own != nil && !a.own.late) {
 			writable = append(writable, path)
 		}
 	}
 	return r.checkUnwritten(writable...)
 }
 
-// checkIntact fails if a file is not as the arrival last found or left it, or another is writing to one that it made.
+// checkIntact fails if a file is not as the arrival last found or left it.
 func (r *Receiver) checkIntact(path string, a *arrived) error {
 	was := a.borrowed
 	if a.own != nil {
@@ -583,8 +583,6 @@ func (r *Receiver) checkIntact(path string, a *arrived) error {
 	now, err := lstat(path)
 	if err != nil || stampOf(now) != was.stamp {
 		return changedMeanwhile(path)
-	} else if a.own != nil && r.seen != nil && now.isRegular() && r.seen.writers[now.id()] != "" {
-		return taken(r.seen.writers[now.id()], path)
 	} else if was.settled && now.ctime == was.ctime {
 		return nil
 	}

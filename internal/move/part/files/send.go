@@ -141,8 +141,9 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	holds := holdsOfAll(p.pids)
 	p.pids, p.holds = append(p.pids, strays...), holds
 	for _, h := range slices.Concat(holds, holdsOfAll(strays)) {
-		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
-		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
+		writes := h.writes || h.unsure
+		p.writable[h.status.inode] = p.writable[h.status.inode] || writes
+		p.mapped[h.status.inode] = p.mapped[h.status.inode] || writes && h.mapped
 		if h.mapped {
 			p.mappers[h.status.inode] = append(p.mappers[h.status.inode], h.pid)
 		}
@@ -418,11 +419,11 @@ func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 		return p.unseen
 	}
 	for _, n := range names {
-		if who := p.users.rival(n.path, n.status, n.mine); who != "" && !n.optional {
+		if who := p.users.claimant(n.path, n.status, n.mine); who != "" && !n.optional {
 			return obstacle(remedyShare, "%s also uses %s", who, n.path)
 		}
 	}
-	if err := p.checkUnwritten(names); err != nil || c.flags.has(flagPartial) {
+	if err := p.checkWriters(names); err != nil || c.flags.has(flagPartial) {
 		return err
 	} else if who := cmp.Or(p.users.mounter(c.path, c.flags), p.users.supplier(c.path)); who != "" {
 		return obstacle(remedyShare, "%s also uses %s", who, c.path)

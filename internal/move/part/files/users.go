@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,70 +15,12 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/inodes"
 )
 
-// A hold is a process's descriptor, mapping or working directory.
-type hold struct {
-	path   string // as the process's mounts show it
-	status status
-	writes bool
-	mapped bool
-	pid    int // if it is the task's
-	// watches is set instead for a descriptor of inotify or fanotify. It is the file that lists them.
-	watches string
-}
-
-// holdsOf lists what a process has open, given its directory in a procfs. One that ends meanwhile has nothing.
-// skipPrivate leaves out private mappings, which are many.
-func holdsOf(process string, skipPrivate bool) (all []hold) {
-	add := func(link spot) error {
-		path, err := link.readlink()
-		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
-			all = append(all, hold{watches: process + "/task/" + filepath.Base(process) + "/fdinfo/" + link.name})
-		}
-		if err != nil || !filepath.IsAbs(path) {
-			return nil
-		}
-		mode, err := link.stat()
-		writes := err == nil && mode.mode&0o222 == 0o200 // the link's mode tells how it was opened
-		if s, err := statAt(link.dir, link.name, cachedOnly); err == nil {
-			all = append(all, hold{path: path, status: s, writes: writes})
-		}
-		return nil
-	}
-	_ = spot{dir: atCwd, name: process + "/task/" + filepath.Base(process) + "/fd"}.each(add) // a dump may cover the process's own list
-	_ = add(spot{dir: atCwd, name: process + "/cwd"})
-	maps, _ := os.ReadFile(process + "/maps")
-	seen := map[[3]string]bool{}
-	for line := range strings.Lines(string(maps)) {
-		f := strings.SplitN(line, " ", 6) // the range, rights, offset, device, inode and path
-		if len(f) < 6 || f[4] == "0" {
-			continue
-		}
-		if key := [3]string{f[1][3:], f[3], f[4]}; !seen[key] && (key[0] == "s" || !skipPrivate) {
-			start, end, _ := strings.Cut(f[0], "-")
-			before := len(all)
-			_ = add(spot{dir: atCwd, name: process + "/map_files/" + strings.TrimLeft(start, "0") + "-" + strings.TrimLeft(end, "0")})
-			if len(all) > before { // a file may be mapped both for reading and for writing
-				all[before].mapped, seen[key] = true, all[before].writes || key[0] != "s"
-			}
-		}
-	}
-	return all
-}
-
-func holdsOfAll(pids []int) (all []hold) {
-	for _, pid := range pids {
-		for _, h := range holdsOf(fmt.Sprint("/proc/", pid), false) {
-			h.pid = pid
-			all = append(all, h)
-		}
-	}
-	return all
-}
-
 const (
-	// youth is how long a new process or program is looked at in every round, since it is still taking up its files.
+	// youth is how long a new process or program is looked at in every round, since it may still be making its mounts or declaring its files.
 	youth = 2 * time.Second
 	// All are looked at again after lookEvery, or later if that would take more than one part in lookShare of the time.
 	lookEvery, lookShare = 5 * time.Second, 20
@@ -88,15 +31,23 @@ type users struct {
 	task    Task
 	private bool // private mappings count
 
-	holders, writers map[fileID]string
-	mounts           map[foreignMount]string
-	table            mountTable
-	peers            map[string]peerUse // by path
+	mounts map[foreignMount]string
+	table  mountTable
+	peers  map[string]peerUse // by path
+
+	// pids are the task's processes in this round, and frozen says that they are stopped for a live move.
+	pids   []int
+	frozen bool
+	// held is what those can write to, or nil until a file has a writer.
+	held  *inodes.Held
+	given map[fileID]bool
+	// search is the latest, or nil if none has been needed. unsearched is why one has failed.
+	search     *search
+	unsearched error
 
 	// mature has the time after which each process and peer has had its last look, or zero if that is past.
 	mature  map[string]time.Time
 	expires time.Time
-	took    time.Duration // by the last look at all
 	// later says that the move's own helpers may have mounted the task's files by now.
 	later bool
 	// arrival says that the task is coming, so nobody here depends on its files yet.
@@ -131,11 +82,10 @@ var (
 	watchedPaths = []string{"/dev/shm", "/etc", "/run", "/tmp", "/var", "/var/lib", "/var/log", "/var/run"}
 )
 
-// lookAtAll looks at every process but this one and those that have the mounts of the task's, and asks every other program.
+// lookAtAll reads the mounts of every other container, and asks every other program.
 func (u *users) lookAtAll(pids []int) error {
 	began := time.Now()
-	u.holders, u.writers, u.mounts = map[fileID]string{}, map[fileID]string{}, map[foreignMount]string{}
-	u.peers, u.mature = map[string]peerUse{}, map[string]time.Time{}
+	u.mounts, u.peers, u.mature = map[foreignMount]string{}, map[string]peerUse{}, map[string]time.Time{}
 	proc, err := procfs.NewFS(u.task.Recorder.machineProc())
 	if err != nil {
 		return err
@@ -146,8 +96,7 @@ func (u *users) lookAtAll(pids []int) error {
 		}
 		return true
 	})
-	u.took = time.Since(began)
-	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*u.took)), true
+	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*time.Since(began))), true
 	return err
 }
 
@@ -184,26 +133,72 @@ func (u *users) update(pids []int, frozen bool) error {
 	})
 }
 
-func (u *users) look(task []int, frozen bool, due func(key string) bool) (err error) {
+// look begins a round.
+func (u *users) look(pids []int, frozen bool, due func(key string) bool) (err error) {
+	u.pids, u.frozen = pids, frozen
+	u.outdate()
 	if u.table, err = readMounts(); err != nil {
 		return err
 	}
+	here, _ := os.Readlink("/proc/self/ns/mnt")
+	first, _ := os.Readlink(u.task.Recorder.machineProc() + "/1/ns/mnt")
+	seen := map[string]bool{here: true}
+	err = u.eachOther(due, func(other process) {
+		if seen[other.mounts] || frozen && other.hasTasksNetwork() { // as a dump has, which copies the task's mounts
+			return
+		}
+		seen[other.mounts] = u.addMounts(other.dir, other.name(), other.mounts == first)
+	})
+	if err != nil {
+		return err
+	}
+	if r := u.task.Recorder; r != nil {
+		u.given = r.givenFiles()
+		return u.askPeers(r.dir, r.task, func(socket string) bool { return socket != r.socket && due(socket) })
+	}
+	return u.askPeers(u.task.Machine, u.task.Name, due)
+}
+
+// A process is one of the machine's that is not the task's.
+type process struct {
+	dir    string // in the machine's procfs
+	mounts string // its namespace
+	// tasks has the task's namespaces.
+	tasks map[string]bool
+}
+
+func (p process) name() string {
+	name, _ := os.ReadFile(p.dir + "/comm") // or it has ended
+	return fmt.Sprintf("process %s (%s)", filepath.Base(p.dir), bytes.TrimSpace(name))
+}
+
+func (p process) hasTasksNetwork() bool {
+	network, _ := os.Readlink(p.dir + "/ns/net")
+	return p.tasks[network]
+}
+
+// isTasksHelper reports whether it is in a network namespace that is the task's alone, as a dump is.
+func (p process) isTasksHelper() bool {
+	machines, _ := os.Readlink(filepath.Dir(p.dir) + "/1/ns/net")
+	return !p.tasks[machines] && p.hasTasksNetwork()
+}
+
+// eachOther visits the processes that are due, but for this one and those that have the mounts of the task's.
+func (u *users) eachOther(due func(pid string) bool, visit func(process)) error {
 	proc := u.task.Recorder.machineProc()
 	entries, err := os.ReadDir(proc)
 	if err != nil {
 		return err
 	}
 	self, _ := os.Readlink(proc + "/self")
-	here, _ := os.Readlink("/proc/self/ns/mnt")
-	first, _ := os.Readlink(proc + "/1/ns/mnt")
-	ours, seen := map[string]bool{}, map[string]bool{here: true}
+	pids, tasks := u.pids, map[string]bool{}
 	if u.task.Pause != nil {
-		task = append(u.task.Pause(), task...)
+		pids = append(u.task.Pause(), pids...)
 	}
-	for _, pid := range task {
+	for _, pid := range pids {
 		for _, kind := range []string{"mnt", "net"} {
 			if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", pid, kind)); err == nil {
-				ours[namespace] = true
+				tasks[namespace] = true
 			}
 		}
 	}
@@ -211,41 +206,12 @@ func (u *users) look(task []int, frozen bool, due func(key string) bool) (err er
 		if _, err := strconv.Atoi(e.Name()); err != nil || e.Name() == self || !due(e.Name()) {
 			continue
 		}
-		process := proc + "/" + e.Name()
-		namespace, err := os.Readlink(process + "/ns/mnt")
-		if err != nil || ours[namespace] || frozen && seen[namespace] {
-			continue
-		}
-		name, _ := os.ReadFile(process + "/comm")
-		who := fmt.Sprintf("process %s (%s)", e.Name(), bytes.TrimSpace(name))
-		if !frozen {
-			u.addHolds(process, who)
-		} else if network, _ := os.Readlink(process + "/ns/net"); ours[network] { // as a dump is, which copies the task's mounts
-			continue
-		}
-		if !seen[namespace] {
-			seen[namespace] = u.addMounts(process, who, namespace == first)
+		dir := proc + "/" + e.Name()
+		if mounts, err := os.Readlink(dir + "/ns/mnt"); err == nil && !tasks[mounts] {
+			visit(process{dir, mounts, tasks})
 		}
 	}
-	if r := u.task.Recorder; r != nil {
-		for _, given := range []int{unix.Stdin, unix.Stdout, unix.Stderr} { // which `perch run` holds too
-			if s := r.stdio(given); s.isPipe() {
-				delete(u.holders, s.id())
-			} else if given != unix.Stdin {
-				delete(u.writers, s.id())
-			}
-		}
-		return u.askPeers(r.dir, r.task, func(socket string) bool { return socket != r.socket && due(socket) })
-	}
-	return u.askPeers(u.task.Machine, u.task.Name, due)
-}
-
-func (u *users) addHolds(process, who string) {
-	for _, h := range holdsOf(process, !u.private) {
-		if u.holders[h.status.id()] = who; h.writes {
-			u.writers[h.status.id()] = who
-		}
-	}
+	return nil
 }
 
 // addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.
@@ -352,18 +318,28 @@ func (u *users) supplier(dir string) string {
 	return ""
 }
 
-// rival returns who else writes to a regular file or, if the task changes it, a program that reads it or has it in a volume.
-// For a named pipe, it is whoever has either end.
+// rival returns who else writes to a regular file, or else its [users.claimant].
 func (u *users) rival(path string, s status, changes bool) string {
+	if who := u.claimant(path, s, changes); who != "" || !s.isRegular() {
+		return who
+	}
+	return u.writer(path, s)
+}
+
+// claimant returns a program that has changed a regular file or, if the task changes it, one that reads it or has it in a
+// volume. For a named pipe, it is whoever has either end.
+func (u *users) claimant(path string, s status, changes bool) string {
 	if s.isPipe() {
-		return u.holders[s.id()]
-	} else if !s.isRegular() {
+		return u.holder(s)
+	}
+	if !s.isRegular() {
 		return ""
 	}
 	if peer, ok := u.peers[path]; ok && (changes || peer.use.has(changed)) {
 		return "task " + peer.task
-	} else if who := u.writers[s.id()]; who != "" || !changes {
-		return who
+	}
+	if !changes {
+		return ""
 	}
 	return u.owner(path)
 }
@@ -393,9 +369,9 @@ func UsedByOthers(machine, path string) (who string, err error) {
 	}
 	entries, err := (&region{root: root{path: path}}).scan()
 	for _, e := range entries {
-		if who := cmp.Or(u.holders[e.id()], u.rival(e.path, e.status, true)); who != "" {
+		if who := cmp.Or(u.holder(e.status), u.claimant(e.path, e.status, true)); who != "" {
 			return who, nil
 		}
 	}
-	return "", err
+	return "", errors.Join(err, u.unsearched)
 }

@@ -1,17 +1,12 @@
 package precopy
 
 import (
-	"encoding/binary"
 	"errors"
-	"io"
-	"os"
 	"sync"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
-	"github.com/cilium/ebpf/link"
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/linux/trace"
@@ -125,36 +120,9 @@ func newIterator[T any](b *peek.Builder, kind string, offset int16, structure st
 }
 
 // of finds nothing if the process has gone.
-func (i iterator[T]) of(pid int) ([]T, error) { return i.run([4]uint32{1: uint32(pid)}) }
+func (i iterator[T]) of(pid int) ([]T, error) { return peek.OfProcess[T](i.program, pid) }
 
-func (i iterator[T]) ofThread(tid int) ([]T, error) { return i.run([4]uint32{uint32(tid)}) }
-
-// run takes a filter for which the library has no option.
-func (i iterator[T]) run(only [4]uint32) ([]T, error) {
-	request := struct {
-		program, _, kind, _ uint32
-		only                *[4]uint32
-		size                uintptr
-	}{program: uint32(i.program.FD()), kind: unix.BPF_TRACE_ITER, only: &only, size: unsafe.Sizeof(only)}
-	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_LINK_CREATE, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
-	if errno != 0 {
-		return nil, os.NewSyscallError("bpf", errno)
-	}
-	attached, err := link.NewFromFD(int(fd))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = attached.Close() }()
-	records, err := attached.(*link.Iter).Open()
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = records.Close() }()
-	text, err := io.ReadAll(records)
-	all := make([]T, len(text)/binary.Size(new(T)))
-	copy(bytesOf(all), text)
-	return all, err
-}
+func (i iterator[T]) ofThread(tid int) ([]T, error) { return peek.OfThread[T](i.program, tid) }
 
 // bytesOf is for types that have no pointers.
 func bytesOf[T any](all []T) []byte {

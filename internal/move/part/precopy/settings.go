@@ -95,7 +95,7 @@ func areasOf(pid int, memory uint64) ([]area, error) {
 }
 
 func areasAmongAll(lister iterator[area], memory uint64) ([]area, error) {
-	areas, err := lister.run([4]uint32{})
+	areas, err := lister.of(0) // which is no filter
 	return slices.DeleteFunc(areas, func(a area) bool { return a.memory != memory }), err
 }
 

@@ -1,0 +1,50 @@
+package peek
+
+import (
+	"io"
+	"os"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+)
+
+// OfProcess runs an iterator over one process, and returns the records that it writes. T must have no pointers.
+// It finds nothing if the process has gone. Before Linux 6.1, the kernel runs it over every process.
+func OfProcess[T any](iterator *ebpf.Program, pid int) ([]T, error) {
+	return iterate[T](iterator, [4]uint32{1: uint32(pid)})
+}
+
+// OfThread is like OfProcess, for one thread.
+func OfThread[T any](iterator *ebpf.Program, tid int) ([]T, error) {
+	return iterate[T](iterator, [4]uint32{0: uint32(tid)})
+}
+
+// iterate takes a filter for which the library has no option.
+func iterate[T any](iterator *ebpf.Program, only [4]uint32) ([]T, error) {
+	request := struct {
+		program, _, kind, _ uint32
+		only                *[4]uint32
+		size                uintptr
+	}{program: uint32(iterator.FD()), kind: unix.BPF_TRACE_ITER, only: &only, size: unsafe.Sizeof(only)}
+	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_LINK_CREATE, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
+	if errno != 0 {
+		return nil, os.NewSyscallError("bpf", errno)
+	}
+	attached, err := link.NewFromFD(int(fd))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = attached.Close() }()
+	records, err := attached.(*link.Iter).Open()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = records.Close() }()
+	text, err := io.ReadAll(records)
+	size := int(unsafe.Sizeof(*new(T)))
+	all := make([]T, len(text)/size)
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), len(all)*size), text)
+	return all, err
+}

@@ -1,0 +1,101 @@
+package files
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"perch.example/perch/internal/linux/inodes"
+)
+
+// A hold is a process's descriptor, mapping or working directory.
+type hold struct {
+	path   string // as the process's mounts show it
+	status status
+	writes bool
+	mapped bool
+	// sharedAt is the first address of a shared mapping, and otherwise zero.
+	sharedAt uint64
+	// unsure says that it may write after all.
+	unsure bool
+	pid    int // if it is the task's
+	// watches is set instead for a descriptor of inotify or fanotify. It is the file that lists them.
+	watches string
+}
+
+// holdsOf lists what a process has open, given its directory in a procfs. One that ends meanwhile has nothing.
+// skipPrivate leaves out private mappings, which are many.
+//
+// The list is exact only if the process has stopped. It can miss a mapping that mremap moves, or that mprotect divides.
+func holdsOf(process string, skipPrivate bool) (all []hold) {
+	add := func(link spot) error {
+		path, err := link.readlink()
+		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
+			all = append(all, hold{watches: process + "/task/" + filepath.Base(process) + "/fdinfo/" + link.name})
+		}
+		if err != nil || !filepath.IsAbs(path) {
+			return nil
+		}
+		mode, err := link.stat()
+		writes := err == nil && mode.mode&0o222 == 0o200 // the link's mode tells how it was opened
+		if s, err := statAt(link.dir, link.name, cachedOnly); err == nil {
+			all = append(all, hold{path: path, status: s, writes: writes})
+		}
+		return nil
+	}
+	_ = spot{dir: atCwd, name: process + "/task/" + filepath.Base(process) + "/fd"}.each(add) // a dump may cover the process's own list
+	_ = add(spot{dir: atCwd, name: process + "/cwd"})
+	maps, _ := os.ReadFile(process + "/maps")
+	type mappedFile struct {
+		device, number string
+		shared         bool
+	}
+	seen := map[mappedFile]bool{}
+	for line := range strings.Lines(string(maps)) {
+		f := strings.SplitN(line, " ", 6) // the range, rights, offset, device, inode and path
+		if len(f) < 6 || f[4] == "0" {
+			continue
+		}
+		file := mappedFile{f[3], f[4], f[1][3] == 's'}
+		if seen[file] || skipPrivate && !file.shared {
+			continue
+		}
+		start, end, _ := strings.Cut(f[0], "-")
+		link := process + "/map_files/" + strings.TrimLeft(start, "0") + "-" + strings.TrimLeft(end, "0")
+		before := len(all)
+		_ = add(spot{dir: atCwd, name: link})
+		if len(all) == before {
+			continue
+		}
+		h := &all[before]
+		h.mapped = true
+		if file.shared {
+			h.sharedAt, _ = strconv.ParseUint(start, 16, 64)
+			h.writes = h.writes || f[1][1] == 'w'
+		}
+		seen[file] = h.writes || !file.shared // a file may be mapped both for reading and for writing
+	}
+	return all
+}
+
+// holdsOfAll lists what some of the caller's processes have open.
+//
+// A mapping's link in /proc keeps the mode of whichever mapping was first looked up at its addresses. So the kernel is
+// asked whether a shared one that seems read-only could write after an mprotect.
+func holdsOfAll(pids []int) (all []hold) {
+	for _, pid := range pids {
+		writable := sync.OnceValues(func() (map[uint64]bool, error) { return inodes.WritableMappings(pid) })
+		for _, h := range holdsOf(fmt.Sprint("/proc/", pid), false) {
+			if h.sharedAt != 0 && !h.writes {
+				starts, err := writable()
+				h.writes, h.unsure = starts[h.sharedAt], err != nil
+			}
+			h.pid = pid
+			all = append(all, h)
+		}
+	}
+	return all
+}
