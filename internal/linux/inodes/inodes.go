@@ -6,7 +6,6 @@
 package inodes
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -41,6 +40,7 @@ type answer struct {
 	Inode, DataInode   uint64
 	System, DataSystem uint64
 	Opens, Mappings    uint64
+	State              uint64
 }
 
 type counter struct {
@@ -66,6 +66,7 @@ var loadCounter = sync.OnceValues(func() (counter, error) {
 	b.Read(word, asm.R3, "file", "f_inode")
 	b.Add(asm.Mov.Reg(inode, asm.R3), asm.StoreMem(context, int16(unsafe.Offsetof(a.Inode)), inode, asm.DWord))
 	tell(unsafe.Offsetof(a.Opens), "i_writecount")
+	tell(unsafe.Offsetof(a.State), "i_state")
 	tell(unsafe.Offsetof(a.System), "i_sb.s_magic")
 
 	// An overlay's inode lies within a larger structure, which leads to the upper directory's file if there is one.
@@ -84,23 +85,41 @@ var loadCounter = sync.OnceValues(func() (counter, error) {
 	tell(unsafe.Offsetof(a.DataSystem), "i_sb.s_magic")
 	b.Add(asm.Mov.Imm(asm.R0, 0), asm.Return())
 	program, err := b.LoadCallable("perch_inode")
-	return counter{program, knowsOverlays}, err
+	if err != nil {
+		return counter{}, fmt.Errorf("load the program that reads inodes: %w", err)
+	}
+	return counter{program, knowsOverlays}, nil
 })
+
+// Load builds the programs, which would otherwise hold up the first question for tens of milliseconds. That question
+// reports any failure.
+func Load() {
+	_, _ = loadCounter()
+	_, _ = loadLister()
+}
+
+// ask takes a descriptor of the caller's.
+func (c counter) ask(fd int) (answer, error) {
+	a := answer{FD: uint64(fd)}
+	context := unsafe.Slice((*byte)(unsafe.Pointer(&a)), unsafe.Sizeof(a))
+	if _, err := c.program.Run(&ebpf.RunOptions{Context: context, ContextOut: context}); err != nil {
+		return a, err
+	}
+	if a.Inode == 0 {
+		return a, errors.New("the kernel did not show the file's inode")
+	}
+	return a, nil
+}
 
 // Of returns the writers of the regular file that the caller has open as fd, which may be with O_PATH.
 func Of(fd int) (Writers, error) {
 	c, err := loadCounter()
 	if err != nil {
-		return Writers{}, fmt.Errorf("load the program that counts a file's writers: %w", err)
-	}
-	var a answer
-	context := unsafe.Slice((*byte)(unsafe.Pointer(&a)), binary.Size(a))
-	a.FD = uint64(fd)
-	if _, err := c.program.Run(&ebpf.RunOptions{Context: context, ContextOut: context}); err != nil {
 		return Writers{}, err
 	}
-	if a.Inode == 0 {
-		return Writers{}, errors.New("the kernel did not show the file's inode")
+	a, err := c.ask(fd)
+	if err != nil {
+		return Writers{}, err
 	}
 	if a.System == unix.OVERLAYFS_SUPER_MAGIC && !c.knowsOverlays {
 		return Writers{}, errors.New("the kernel has no types for overlays")

@@ -41,6 +41,7 @@ func attributesOf(path string) (a attributes, err error) {
 	return a, os.NewSyscallError("getxattr", err)
 }
 
+// giveTo sets all but the time.
 func (a attributes) giveTo(path string) error {
 	has, err := attributesOf(path)
 	for quoted := range has.Extended { // such as its directory's default ACL
@@ -55,9 +56,6 @@ func (a attributes) giveTo(path string) error {
 	}
 	if has.Mode != a.Mode {
 		err = cmp.Or(err, unix.Chmod(path, a.Mode&^unix.S_IFMT))
-	}
-	if a.Changed != (unix.Timespec{}) {
-		err = cmp.Or(err, unix.UtimesNano(path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, a.Changed}))
 	}
 	return err
 }
@@ -80,7 +78,13 @@ func readDeletedAttributes(s subject) (a attributes, err error) {
 	return a, err
 }
 
-func setDeletedAttributes(s subject, a attributes) error { return a.giveTo(s.link()) }
+// setDeletedAttributes sets even a time of zero, which reproducible builds give their files.
+func setDeletedAttributes(s subject, a attributes) error {
+	if err := a.giveTo(s.link()); err != nil {
+		return err
+	}
+	return unix.UtimesNano(s.link(), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, a.Changed})
+}
 
 // withSocketFile calls f with a path to the file by which others reach a socket, if it has one.
 func (d descriptor) withSocketFile(f func(path string) error) error {

@@ -25,19 +25,35 @@ func (o otherNames) find(tree Tree) error {
 	if tree.own != nil {
 		tree.own = sync.OnceValues(tree.own)
 	}
-	names := map[int]map[string]string{} // by process, and by link under /proc
-	err := tree.eachProcess(func(pid int, _ status) error {
-		names[pid] = map[string]string{}
-		maps, err := readProc(procPath(pid, "maps"))
-		for line := range bytes.Lines(maps) {
-			var start, end uint64
-			if at := bytes.IndexByte(line, '/'); at >= 0 && bytes.HasSuffix(line, []byte(deletedMark+"\n")) {
-				_, err = fmt.Sscanf(string(line), "%x-%x", &start, &end)
-				names[pid][procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end))] = string(line[at : len(line)-1])
-			}
+	mounts := map[int]func() []*mountinfo.Info{} // by process
+	return eachDeletedLink(tree, func(pid int, link, name string) error {
+		if mounts[pid] == nil {
+			mounts[pid] = sync.OnceValue(func() []*mountinfo.Info {
+				all, _ := mountinfo.PidMountInfo(pid) //nolint:staticcheck // its successor only leaves the file to be opened
+				return all
+			})
 		}
+		return o.consider(tree, pid, link, name, mounts[pid])
+	})
+}
+
+// eachDeletedLink visits each of a tree's mappings and descriptors whose name has gone, with its link under /proc.
+func eachDeletedLink(tree Tree, visit func(pid int, link, name string) error) error {
+	type deletedLink struct {
+		pid        int
+		link, name string
+	}
+	var all []deletedLink
+	err := tree.eachProcess(func(pid int, _ status) error {
+		maps, err := readProc(procPath(pid, "maps"))
 		if gone(err) {
 			return nil
+		}
+		for line := range bytes.Lines(maps) {
+			if at := bytes.IndexByte(line, '/'); at >= 0 && bytes.HasSuffix(line, []byte(deletedMark+"\n")) {
+				span, _ := areaIn(line)
+				all = append(all, deletedLink{pid, mappingLink(pid, span), string(line[at : len(line)-1])})
+			}
 		}
 		return err
 	})
@@ -45,21 +61,13 @@ func (o otherNames) find(tree Tree) error {
 		return err
 	}
 	err = eachDescriptor(tree, func(d descriptor) error {
-		if names[d.pid] != nil && strings.HasSuffix(d.name, deletedMark) {
-			names[d.pid][d.link()] = d.name
+		if strings.HasSuffix(d.name, deletedMark) {
+			all = append(all, deletedLink{d.pid, d.link(), d.name})
 		}
 		return nil
 	})
-	for pid, links := range names {
-		mounts := sync.OnceValue(func() []*mountinfo.Info {
-			all, _ := mountinfo.PidMountInfo(pid) //nolint:staticcheck // its successor only leaves the file to be opened
-			return all
-		})
-		for link, name := range links {
-			if err == nil {
-				err = o.consider(tree, pid, link, name, mounts)
-			}
-		}
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = visit(all[i].pid, all[i].link, all[i].name)
 	}
 	return err
 }

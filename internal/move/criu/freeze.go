@@ -71,10 +71,13 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	var early sync.WaitGroup
 	early.Go(func() { _ = hold() }) // while CRIU seizes the threads
 	var restarts map[int]string
+	var modes mappingModes
+	var unlisted error
 	images.held = func() (err error) {
 		restarts, err = tree.brake.seized(*tree)
 		if err = cmp.Or(err, hold()); err == nil {
 			f.sendConnections(*tree, h.connections)
+			early.Go(func() { modes, unlisted = readMappingModes(*tree) }) // beside the dump
 		}
 		return err
 	}
@@ -86,7 +89,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	early.Wait()
 	close(h.dumped)
 	stamp.At("source: dumped")
-	if err := cmp.Or(undumped, unsent, h.reconnect()); err != nil {
+	if err := cmp.Or(undumped, unsent, h.reconnect(), unlisted); err != nil {
 		return err
 	}
 	readSleeps := func() (err error) {
@@ -102,6 +105,9 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
 		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images), f.memory[i].correct(images)); err != nil {
+			return err
+		}
+		if err := modes.putIn(images); err != nil {
 			return err
 		}
 		return images.send(f.out, *tree)

@@ -64,7 +64,7 @@ func remapSemaphores(tree Tree) error {
 // mapAgain has a process replace a shared mapping by a like one, through a new open file that is first lent to prepare.
 func mapAgain(g trace.Guest, pid int, m precopy.Mapping, path string, prepare func(theirs uint64) error) error {
 	access, link := os.O_RDONLY, mappingLink(pid, m.Span)
-	if opened, err := os.Lstat(link); err == nil && opened.Mode()&unix.S_IWUSR != 0 {
+	if m.OpenedForWriting() {
 		access = os.O_RDWR
 	}
 	found, err := os.OpenFile(path, unix.O_PATH, 0)

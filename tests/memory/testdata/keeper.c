@@ -587,6 +587,67 @@ static int unnamed_file(void) {
 		file.st_uid == 7 && (file.st_mode & 0777) == 0640 && file.st_blocks * 512 <= HALF;
 }
 
+static int unnamed(int how) { return open("/run", O_TMPFILE | O_RDWR | how, 0600); }
+
+static int give_name(int fd, const char *path) { return !linkat(fd, "", AT_FDCWD, path, AT_EMPTY_PATH); }
+
+static int begins_with(int fd, char wanted) {
+	char has;
+	return pread(fd, &has, 1, 0) == 1 && has == wanted;
+}
+
+// In /proc, each file of the next three habits looks like the one that is still to be linked.
+static int linked_file(void) {
+	int waiting = unnamed(0), linked = unnamed(0);
+	if (!give_name(linked, "/run/linked")) abort();
+	await_move();
+	return write(linked, "a", 1) == 1 && begins_with(open("/run/linked", O_RDONLY), 'a') && give_name(waiting, "/run/named");
+}
+
+static int linked_and_removed_file(void) {
+	int waiting = unnamed(0), first = unnamed(0), second = give_name(first, "/run/linked") ? open("/run/linked", O_RDWR) : -1;
+	if (second < 0 || unlink("/run/linked") || ftruncate(first, 1)) abort();
+	char *page = mmap(0, 1, RW, MAP_SHARED, second, 0);
+	await_move();
+	return write(first, "a", 1) == 1 && begins_with(second, 'a') && *page == 'a' && give_name(waiting, "/run/named");
+}
+
+static int unlinkable_file(void) {
+	int waiting = unnamed(0), barred = unnamed(O_EXCL), ready[2], go[2], status;
+	char byte;
+	if (pipe(ready) || pipe(go)) abort();
+	if (!fork()) close(waiting), _exit(write(ready[1], "", 1) < 0 || read(go[0], &byte, 1) < 0 || !begins_with(barred, 'a'));
+	if (read(ready[0], &byte, 1) < 0) abort();
+	await_move();
+	return write(barred, "a", 1) == 1 && write(go[1], "", 1) == 1 && wait(&status) > 0 && !status && !give_name(barred, "/run/barred");
+}
+
+static int unnamed_of_time_zero(void) {
+	struct stat file;
+	int fd = unnamed(0), path = open("/proc/self/fd/3", O_PATH);
+	if (path < 0 || futimens(fd, (struct timespec[2]){0})) abort();
+	await_move();
+	return !fstat(path, &file) && !file.st_mtim.tv_sec && give_name(fd, "/run/named") && !fstat(path, &file) && file.st_nlink == 1;
+}
+
+// A link in map_files keeps the mode of the first mapping that was looked up at its addresses.
+static char *map_in_place_of(const char *path, int first, int second) {
+	char link[64];
+	int fd = open(path, O_CREAT | O_RDWR, 0600);
+	if (ftruncate(fd, 1) || close(fd)) abort();
+	char *page = mmap(0, 1, PROT_READ, MAP_SHARED, fd = open(path, first), 0);
+	sprintf(link, "/proc/self/map_files/%lx-%lx", (long)page, (long)page + getpagesize());
+	if (close(fd) || lstat(link, &(struct stat){0})) abort();
+	if (mmap(page, 1, PROT_READ, MAP_SHARED | MAP_FIXED, fd = open(path, second), 0) != page || close(fd)) abort();
+	return page;
+}
+
+static int replaced_mappings(void) {
+	char *writer = map_in_place_of("/run/written", O_RDONLY, O_RDWR), *reader = map_in_place_of("/run/read", O_RDWR, O_RDONLY);
+	await_move();
+	return !mprotect(writer, 1, RW) && mprotect(reader, 1, RW);
+}
+
 static int idle_terminal(void) { // whose number the source still has as the copy is restored
 	char line[9];
 	int master, slave;
@@ -796,6 +857,11 @@ int main(int count, char **words) {
 	HABIT(file_event);
 	HABIT(ended_maker);
 	HABIT(unnamed_file);
+	HABIT(linked_file);
+	HABIT(linked_and_removed_file);
+	HABIT(unlinkable_file);
+	HABIT(unnamed_of_time_zero);
+	HABIT(replaced_mappings);
 	HABIT(openers_link);
 	HABIT(threads_link);
 	HABIT(idle_terminal);

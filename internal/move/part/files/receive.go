@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/headroom"
+	"perch.example/perch/internal/linux/inodes"
 )
 
 // A Receiver puts one move's files in place.
@@ -132,6 +133,7 @@ func NewReceiver(task Task) *Receiver {
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(),
 	}
 	r.users = sync.OnceValues(func() (*users, error) {
+		inodes.Load() // now, since the first question may come in the freeze
 		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
 		return r.seen, r.seen.lookAtAll(nil)
 	})
@@ -564,7 +566,9 @@ func (r *Receiver) checkArrived() error {
 		}
 		if err := r.checkIntact(path, a); err != nil {
 			return err
-		} else if r.final && a.attrs.isRegular() && (a.own == nil && a.writable || a.own != nil && !a.own.late) {
+		}
+		wanted := a.writable || a.own != nil && r.seen != nil // the freeze begins no look at others for a read-only file
+		if r.final && wanted && a.attrs.isRegular() && (a.own == nil || !a.own.late) {
 			writable = append(writable, path)
 		}
 	}

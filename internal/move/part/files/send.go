@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/linux/inodes"
 	"perch.example/perch/mover"
 )
 
@@ -88,6 +89,7 @@ func NewSender(task Task) *Sender {
 
 // SendAhead copies the files, or their changes, while the task runs.
 func (s *Sender) SendAhead(ctx context.Context, to io.Writer) error {
+	inodes.Load() // now, since the first question may come in the freeze
 	return s.round(ctx, newEncoder(to), false)
 }
 

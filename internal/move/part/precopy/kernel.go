@@ -40,8 +40,8 @@ type (
 		ring, aio, pinned, memoryFlags, call uint64
 	}
 	file struct {
-		flags, mode, system, inode, state uint64
-		name                              [8]byte // its start
+		flags, mode, system, inode uint64
+		name                       [8]byte // its start
 	}
 )
 
@@ -65,7 +65,7 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	k.files, errs[2] = newIterator[file](b, "task_file", 24, "file", func(last int16) {
 		b.Read(last, subject, "file", "f_path.dentry.d_name.name")
 		b.Copy(last, peek.Field{Size: 8})
-	}, "f_flags", "f_inode.i_mode", "f_inode.i_sb.s_magic", "f_inode", "?f_inode.i_state")
+	}, "f_flags", "f_inode.i_mode", "f_inode.i_sb.s_magic", "f_inode")
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}

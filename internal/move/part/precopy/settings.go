@@ -71,6 +71,9 @@ type Mapping struct {
 // InMemory reports whether mlock keeps it there.
 func (m Mapping) InMemory() bool { return m.flags&locked != 0 }
 
+// OpenedForWriting reports whether the file of a shared one was, whatever its protection is now.
+func (m Mapping) OpenedForWriting() bool { return m.flags&sharedWrites != 0 }
+
 // Advice returns what madvise has been told of it.
 func (m Mapping) Advice() (all []uint64) {
 	for _, f := range flagNames {
