@@ -40,6 +40,8 @@ type member struct {
 	home    string            // the bundle that it is started from here
 	// ours is false for an id that is yet to be started here, since a container that has it is another's.
 	ours bool
+	// podsMemory is a pause container's /dev/shm, once a move has begun to carry that.
+	podsMemory string
 
 	root     int      // the id of its first process
 	standIn  int      // that of the one which Adopt found

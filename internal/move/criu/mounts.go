@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/opencontainers/runtime-spec/specs-go"
 
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/runtime/runc"
@@ -61,7 +63,48 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})
 		}
 	}
+	for _, m := range c.found {
+		shared, err := m.podsSharedMemory()
+		if err != nil {
+			return nil, err
+		}
+		if shared != "" { // add leaves it out if a member has it already
+			add(files.Tree{Key: "pod:/dev/shm", Path: shared, Kind: files.Own})
+		}
+	}
 	return all, nil
+}
+
+// podsSharedMemory returns the directory of a pause container's /dev/shm, or nothing. That outlasts the pod's other
+// containers, so it may have files of one that has finished, though no running one mounts it, or all are to be restarted.
+//
+// A source leaves it out until it has a file, since a target of 0.6 has no place for it and would refuse the move.
+func (m *member) podsSharedMemory() (string, error) {
+	if !m.noted.Pause {
+		return "", nil
+	}
+	if m.podsMemory != "" {
+		return m.podsMemory, nil
+	}
+	config, err := m.record.Config()
+	if err != nil {
+		return "", err
+	}
+	at := slices.IndexFunc(config.Mounts, func(mount specs.Mount) bool { return mount.Destination == "/dev/shm" && runc.IsBind(mount) })
+	if at < 0 {
+		return "", nil
+	}
+	dir := config.Mounts[at].Source
+	if atSource := m.root != 0; atSource {
+		if !slices.Contains(m.noted.Private, "/dev/shm") { // it is the machine's
+			return "", nil
+		}
+		if names, err := os.ReadDir(dir); err != nil || len(names) == 0 {
+			return "", err
+		}
+	}
+	m.podsMemory = dir
+	return dir, nil
 }
 
 // sourceID names the container on both machines.
