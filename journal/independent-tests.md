@@ -1,7 +1,34 @@
-# Independent tests of 0.5 and of its fixes
+# Independent tests
 
 Each tester was a model that had not written the code. It had the promises and the known bugs, and showed each find on unchanged programs, by a script with a control.
-The scripts are in `tests/faults/testdata`. The machine was loaded throughout, so none of these judged the 2 s.
+The scripts are in `tests/faults/testdata`.
+
+## Of the fixes to 0.6
+
+The processor had neither AMX nor protection keys, so nothing here tests those. The four cores were shared by several rigs at once, so no figure here is one of speed.
+
+Every earlier group of fixes refused something ordinary, so two tools now compare a commit with 0.6 (03d60170):
+
+- `tests/census` moves real programs under their clients' load.
+- `holds-ordinary-tasks-move` has some 85 small tasks, each of which does one thing. It accepts no refusal, and compares files, settings and memory before and after each move.
+
+### Changed tests
+
+**`TestNoConnectionBreaks` (a375430b) is stricter than before.** It ran in both forms, on 8 histories each, with each of these bugs planted:
+
+| Planted bug | Histories that fail, before | After |
+|---|---|---|
+| None | 0 | 0 |
+| Nothing is kept after a thaw | 5 | 8 |
+| Only 16 KiB of a connection is kept | 2 | 7 |
+| The target drops closed connections | 8 | 8 |
+| The target drops unaccepted connections | 8 | 8 |
+| An abort does not rebuild closed connections | 8 | 8 |
+| A byte of a closed connection is flipped | 8 | 8 |
+
+## Of 0.5 and of its fixes
+
+The machine was loaded throughout, so none of these judged the 2 s.
 
 | Part | Commit | Found | What held |
 |---|---|---|---|
