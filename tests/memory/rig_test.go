@@ -153,6 +153,8 @@ func (r *rig) newCopy(command ...string) *instance {
 	check(cmd.Start())
 	c := &instance{mover.Socket(socket), cmd}
 	r.Cleanup(c.end)
+	// Until then the copy shows the machine's /proc, in which the programs of other tests would pass for its own.
+	r.eventually("the supervisor has mounted its /proc", func() bool { return strings.HasPrefix(c.read("1", "cmdline"), "supervisor\x00") })
 	return c
 }
 

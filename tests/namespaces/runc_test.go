@@ -2,6 +2,7 @@ package namespaces
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -20,11 +21,13 @@ func (s criuSite) giveEachHostARunc() []string { return s.giveARuncFrom(0) }
 
 // giveARuncFrom leaves the first hosts with the machine's own runc.
 func (s criuSite) giveARuncFrom(first int) []string {
+	// A container's id names its cgroups, which tests in other PID namespaces see too.
+	unique := rand.Text()
 	runc := make([]string, len(s.Hosts))
 	for i := first; i < len(s.Hosts); i++ {
 		h := s.Hosts[i]
 		dir := s.TempDir()
-		script := fmt.Sprintf("#!/bin/bash\nexec %s --root %s \"${@:1:$#-1}\" \"${!#}-%d-%d\"\n", must(exec.LookPath("runc")), dir+"/state", os.Getpid(), i)
+		script := fmt.Sprintf("#!/bin/bash\nexec %s --root %s \"${@:1:$#-1}\" \"${!#}-%s-%d\"\n", must(exec.LookPath("runc")), dir+"/state", unique, i)
 		runc[i] = filepath.Join(dir, "runc")
 		s.check(os.WriteFile(runc[i], []byte(script), 0o700))
 		s.Cleanup(func() { _ = exec.Command(runc[i], "delete", "--force", "server").Run() })

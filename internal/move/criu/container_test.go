@@ -42,6 +42,12 @@ const agreeableCRIU = "#!/bin/sh\n/bin/dd count=1 <&9 >/dev/null 2>&1; printf '\
 // A target may have a container of its own under the id that arrives.
 func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 	state := sample(t)
+	restored := exec.Command("sleep", "3600")
+	must(0, restored.Start())
+	t.Cleanup(func() {
+		_ = restored.Process.Kill()
+		_ = restored.Wait()
+	})
 	for name, c := range map[string]struct {
 		state          []byte // nil if Restore never comes
 		exit           int    // of runc restore
@@ -57,7 +63,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 				t.Skip("entering the container's namespaces needs root")
 			}
 			bin, dir := t.TempDir(), t.TempDir()
-			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf 77 >%q/note.d/0/pid; [ %d = 0 ] && PLAY_RUNC=1 %q;;\ndelete*) : >%q/deleted;;\nesac\n", dir, c.exit, must(os.Executable()), dir)
+			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf %d >%q/note.d/0/pid; [ %d = 0 ] && PLAY_RUNC=1 %q;;\ndelete*) : >%q/deleted;;\nesac\n", restored.Process.Pid, dir, c.exit, must(os.Executable()), dir)
 			must(0, errors.Join(os.WriteFile(bin+"/runc", []byte(script), 0o700), os.WriteFile(bin+"/criu", []byte(agreeableCRIU), 0o700)))
 			t.Setenv("PATH", bin)
 
