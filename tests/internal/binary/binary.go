@@ -25,7 +25,8 @@ func Release(t *testing.T, name string) string {
 	return filepath.Join(dir, "perch-"+name)
 }
 
-// Main builds the binary, runs the tests, and returns their exit code.
+// Main builds the binary, runs the tests, and returns their exit code. CI builds it once for all tests, and names it in
+// PERCH_TEST_BINARY.
 func Main(m *testing.M) int {
 	dir, err := os.MkdirTemp("", "perch-binary")
 	if err != nil {
@@ -34,8 +35,12 @@ func Main(m *testing.M) int {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	Path = filepath.Join(dir, "perch")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", Path, "perch.example/perch/cmd/perch").CombinedOutput(); err != nil {
-		fmt.Fprintf(os.Stderr, "build perch: %v\n%s", err, out)
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", Path, "perch.example/perch/cmd/perch")
+	if built := os.Getenv("PERCH_TEST_BINARY"); built != "" {
+		command = exec.Command("cp", built, Path)
+	}
+	if out, err := command.CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n%s", command, err, out)
 		return 1
 	}
 	_ = os.Setenv("PERCH_RUN_USER", "root") // the tests' programs share directories that only root may use
