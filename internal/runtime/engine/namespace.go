@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -114,7 +113,7 @@ func unpin(path string) error {
 	}
 	// `ip netns add` binds the directory on itself, which hides a second mount where no path leads. In a copy of the mounts
 	// that one can be uncovered, and removing its file there detaches it everywhere.
-	return cmp.Or(spare.Thread(func() error {
+	if err := spare.Thread(func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return os.NewSyscallError("unshare", err)
 		} else if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
@@ -124,5 +123,8 @@ func unpin(path string) error {
 			_ = unix.Unmount(path, unix.MNT_DETACH) // as above
 		}
 		return os.RemoveAll(path)
-	}), os.RemoveAll(path))
+	}); err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
 }

@@ -98,7 +98,13 @@ func (s *State) SaveIn(root string) (Runtime, error) {
 	path := filepath.Join(r.StateDir(s.id), stateName)
 	draft := path + rand.Text() // since calls overlap
 	text, err := json.Marshal(s.all)
-	if err := cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(draft, text, 0o600)); err != nil {
+	if err != nil {
+		return r, err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return r, err
+	}
+	if err := os.WriteFile(draft, text, 0o600); err != nil {
 		return r, err
 	}
 	return r, os.Rename(draft, path)

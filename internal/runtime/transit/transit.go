@@ -271,10 +271,18 @@ func (d Notes) unmark(n *Note) error {
 // until the next Save or boot.
 func (d Notes) End(n *Note) error {
 	err := d.Save(n)
-	if err != nil && cmp.Or(d.unmark(n), os.Symlink(string(n.Stage), d.mark(n, stageMark))) == nil {
+	if err != nil && d.markStage(n) == nil {
 		return nil
 	}
 	return err
+}
+
+// markStage notes a stage in memory, in the place of any earlier mark.
+func (d Notes) markStage(n *Note) error {
+	if err := d.unmark(n); err != nil {
+		return err
+	}
+	return os.Symlink(string(n.Stage), d.mark(n, stageMark))
 }
 
 // CheckRoom fails if the disk has none for a note.

@@ -44,7 +44,7 @@ func (s spot) isLocked(now status) bool {
 	defer func() { _ = f.Close() }()
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK ||
-		cmp.Or(unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.Flock(int(f.Fd()), unix.LOCK_UN)) != nil
+		unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Flock(int(f.Fd()), unix.LOCK_UN) != nil
 }
 
 // checkUnused fails if another writes to a file, or another program has read it. With anyHolder, none may have it open.
@@ -380,7 +380,10 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 		} else if err != nil {
 			return err
 		}
-		return cmp.Or(s.setAttrs(m.attrs), r.restamp(s, flagFinal))
+		if err := s.setAttrs(m.attrs); err != nil {
+			return err
+		}
+		return r.restamp(s, flagFinal)
 	})
 }
 
@@ -436,8 +439,12 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 		return errFound
 	})
 	if edited := !leftover && !p.inUse && r.left[s.path].stamp == stampOf(now); edited {
-		if has, err := s.accessDigest(now.kind()); err != nil || has != m.accessDigest() {
-			return nil, cmp.Or[error](err, obstacle(remedyEqual, "%s has been given another owner, mode or attribute on the target", s.path))
+		has, err := s.dirXattrs()
+		if err != nil {
+			return nil, err
+		}
+		if !now.sameAccess(m.attrs) || !sameXattrs(has, m.xattrs) {
+			return nil, obstacle(remedyEqual, "%s has been given another owner, mode or attribute on the target", s.path)
 		}
 	} else if !leftover && p.flags.has(flagReadOnly) {
 		return r.borrow(p, s, m, now)
@@ -454,7 +461,7 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 	}
 	r.arrived[s.path] = &arrived{place: p, rel: m.path, leftover: leftover, own: &product{loan: loan{likeness: likeness{stamp: stampOf(now)}}}}
 	r.adopted = true
-	return r.arrived[s.path], r.journal.add(message{op: opAdopted, path: s.path, attrs: now.attrs})
+	return r.arrived[s.path], r.journal.add(message{op: opAdopted, path: s.path, offset: now.ino, attrs: now.attrs})
 }
 
 // known returns the file that a message updates.
@@ -466,14 +473,20 @@ func (r *Receiver) known(s spot, m message) (*arrived, error) {
 		return nil, inTheWay(s.path)
 	}
 	a.attrs = m.attrs
-	return a, cmp.Or(r.checkIntact(s.path, a), r.openWindow(a.place))
+	if err := r.checkIntact(s.path, a); err != nil {
+		return a, err
+	}
+	return a, r.openWindow(a.place)
 }
 
 // finish gives a file its attributes.
 func (r *Receiver) finish(a *arrived, s spot) error {
 	err := s.setAttrs(a.attrs)
 	if err != nil && a.own != nil && a.own.sealed {
-		err = cmp.Or(r.makeRoom(a, s), s.setAttrs(a.attrs))
+		if err := r.makeRoom(a, s); err != nil {
+			return err
+		}
+		err = s.setAttrs(a.attrs)
 	}
 	if err != nil || a.own == nil {
 		return err

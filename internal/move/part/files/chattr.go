@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -37,7 +36,7 @@ func setFlags(f *os.File, kept inodeFlags) error {
 		return nil
 	}
 	err := unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(has&^keptFlags|kept))
-	if errors.Is(err, unix.ENOTTY) || errors.Is(err, unix.EOPNOTSUPP) {
+	if errors.Is(err, unix.ENOTTY) || errors.Is(err, unix.EOPNOTSUPP) || err == nil && flagsOf(f)&keptFlags != kept {
 		return obstacle(remedyChattr, "%s has the attribute d or A, which the target's file system cannot keep", f.Name())
 	} else if err != nil {
 		return &fs.PathError{Op: "chattr", Path: f.Name(), Err: err}
@@ -58,5 +57,5 @@ func (s spot) setDirFlags(kept inodeFlags) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(setFlags(dir, kept), dir.Close())
+	return errors.Join(setFlags(dir, kept), dir.Close())
 }

@@ -186,7 +186,10 @@ func (l Ledger) addClaim(ours []message) (*os.File, error) {
 	for _, c := range ours {
 		out.put(c)
 	}
-	return f, cmp.Or(os.NewSyscallError("flock", unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)), out.flush())
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return f, os.NewSyscallError("flock", err)
+	}
+	return f, out.flush()
 }
 
 func beingBrought(remedy, path string) error {

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"path/filepath"
@@ -57,9 +56,14 @@ func (r *Receiver) withdraw(in *incoming) error {
 			hidden, m := s, message{path: a.rel}
 			if err := r.openWindow(a.place); err != nil {
 				return err
-			} else if err := cmp.Or(r.checkUnwritten(s.path), r.hide(&hidden, &m)); err != nil {
+			}
+			if err := r.checkUnwritten(s.path); err != nil {
 				return err
-			} else if err := r.rename(a, s, hidden, m.path); err != nil {
+			}
+			if err := r.hide(&hidden, &m); err != nil {
+				return err
+			}
+			if err := r.rename(a, s, hidden, m.path); err != nil {
 				return err
 			}
 			in.withheld = append(in.withheld, s.path)
@@ -127,7 +131,10 @@ func (r *Receiver) publish(s spot) error {
 	delete(r.arrived, hidden.path)
 	r.arrived[s.path], a.rel = a, rel
 	r.changing(a.place, s)
-	return cmp.Or(r.restamp(s, flagFinal), r.journal.add(message{op: opRemove, path: hidden.path}))
+	if err := r.restamp(s, flagFinal); err != nil {
+		return err // and an undo finds the file by its hidden name's step
+	}
+	return r.journal.add(message{op: opRemove, path: hidden.path})
 }
 
 // giveWay borrows a file that has taken a hidden one's name, if it is equal and the task only reads it.

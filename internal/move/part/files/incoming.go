@@ -129,7 +129,7 @@ func (r *Receiver) openFresh(in *incoming, p *place, s spot, m message) (err err
 func isTwin(f *os.File, has status, want message) bool {
 	xattrs, err := pinOf(int(f.Fd()), f.Name()).xattrs()
 	roomy := has.stored+has.stored/64+blockSize >= want.offset // file systems differ in what they need for themselves
-	return err == nil && has.links == 1 && slices.Equal(xattrs, want.xattrs) && (has.mtime == want.mtime && roomy && flagsOf(f)&keptFlags == want.chattr || withinAny(f.Name(), installedPaths))
+	return err == nil && has.links == 1 && sameXattrs(xattrs, want.xattrs) && (has.mtime == want.mtime && roomy && flagsOf(f)&keptFlags == want.chattr || withinAny(f.Name(), installedPaths))
 }
 
 // take fails unless a file of the machine's can be this task's alone.
@@ -280,7 +280,13 @@ func (r *Receiver) closeFile(m message) (err error) {
 	if err := in.compare(in.attrs.size, nil); err != nil || in.file == nil {
 		return err
 	}
-	if err := cmp.Or(in.reserve(m), setFlags(in.file, in.attrs.chattr), in.syncing.Wait()); err != nil {
+	if err := in.reserve(m); err != nil {
+		return err
+	}
+	if err := setFlags(in.file, in.attrs.chattr); err != nil {
+		return err
+	}
+	if err := in.syncing.Wait(); err != nil {
 		return err
 	}
 	if err := in.at(func(s spot) error {

@@ -2,7 +2,6 @@ package files
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -92,7 +91,10 @@ func (j *journal) end(settle func([]message) error) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(os.Remove(f.Name()), syncPath(filepath.Dir(f.Name()))) // or it would be settled again after a power cut
+	if err := os.Remove(f.Name()); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(f.Name())) // or it would be settled again after a power cut
 }
 
 // Recover ends an arrival whose process has died, and does nothing while that lives. If every file had come, the move may
@@ -113,7 +115,10 @@ func (l Ledger) Recover(abandoned bool) error {
 			return undo(steps)
 		}
 		history := steps[placed].names
-		return errors.Join(l.write(record{history: history, token: history[len(history)-1], left: leftBy(steps)}), keep(steps))
+		if err := l.write(record{history: history, token: history[len(history)-1], left: leftBy(steps)}); err != nil {
+			return err
+		}
+		return keep(steps)
 	})
 }
 
@@ -199,12 +204,14 @@ func isAside(path string) bool {
 
 // keep removes the earlier states that an arrival has replaced.
 func keep(steps []message) (err error) {
+	var removed []string
 	for path := range lastMade(steps) {
 		if isAside(path) {
 			err = errors.Join(err, unlessDisplaced(atPath(path, removeAll)))
+			removed = append(removed, path)
 		}
 	}
-	return err
+	return errors.Join(err, syncPaths(removed)) // or they could outlast the journal, which alone knows them
 }
 
 func unlessDisplaced(err error) error {

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -138,7 +137,10 @@ func (l Ledger) draft(r record) (*os.File, error) {
 		_ = os.Remove(string(l.inMemory()) + draftSuffix) // there seldom is one
 	} else if errors.Is(err, unix.ENOSPC) {
 		spare, unwritten := l.inMemory().writeDraft(r)
-		err = errors.Join(err, cmp.Or(unwritten, spare.Close()))
+		if unwritten != nil {
+			return nil, errors.Join(err, unwritten)
+		}
+		err = errors.Join(err, spare.Close())
 	}
 	return f, err
 }
@@ -166,7 +168,10 @@ func (l Ledger) publish(draft *os.File) error {
 	if err := errors.Join(syncFile(draft, false), draft.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(os.Rename(draft.Name(), string(l)+recordSuffix), syncPath(l.dir()))
+	if err := os.Rename(draft.Name(), string(l)+recordSuffix); err != nil {
+		return err
+	}
+	return syncPath(l.dir())
 }
 
 // unsettled returns the tokens of the departures whose senders died before they heard the outcome. If the task is still
@@ -258,8 +263,10 @@ func Forget(dir string) error {
 	all, err := ledgersIn(dir, recordSuffix)
 	for _, l := range all {
 		r, unread := l.read()
-		if err = cmp.Or(err, unread); r.token != "" && !r.anyLeft() {
-			err = cmp.Or(err, l.Drop())
+		if unread != nil {
+			err = errors.Join(err, unread)
+		} else if r.token != "" && !r.anyLeft() {
+			err = errors.Join(err, l.Drop())
 		}
 	}
 	return err

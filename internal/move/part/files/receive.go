@@ -271,7 +271,10 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	case opAncestor:
 		return r.makeAncestor(p, m)
 	case opExpect:
-		return cmp.Or(p.expect(m.names), r.addNeed(p, uint64(m.size)))
+		if err := p.expect(m.names); err != nil {
+			return err
+		}
+		return r.addNeed(p, uint64(m.size))
 	case opSame:
 		return r.checkSame(ctx, p, m)
 	case opRemove:
@@ -490,7 +493,10 @@ func (r *Receiver) endRound(final bool) error {
 			return err
 		}
 	}
-	return cmp.Or(r.syncAndUnseal(), unclaim(&r.room))
+	if err := r.syncAndUnseal(); err != nil {
+		return err
+	}
+	return unclaim(&r.room)
 }
 
 func (r *Receiver) finishDirs() error {

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -33,7 +32,10 @@ func CheckRoot(pid int, path string, mounts []string) error {
 		found[rel], _ = statAt(atCwd, filepath.Join(real, rel), cachedOnly)
 	}
 	return spare.Thread(func() error {
-		if err := cmp.Or(unix.Unshare(unix.CLONE_FS), unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS)); err != nil {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return os.NewSyscallError("unshare", err)
+		}
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS); err != nil {
 			return fmt.Errorf("enter the container's mounts: %w", err)
 		}
 		for _, rel := range points {

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -50,7 +49,10 @@ func (r *Receiver) makeRoom(a *arrived, s spot) error {
 	}
 	bare := a.attrs
 	bare.xattrs = nil
-	return cmp.Or(a.unseal(s), s.setAttrs(bare))
+	if err := a.unseal(s); err != nil {
+		return err
+	}
+	return s.setAttrs(bare)
 }
 
 func (a *arrived) unseal(s spot) error {
@@ -61,7 +63,10 @@ func (a *arrived) unseal(s spot) error {
 // excuse keeps a change of seal from looking like an edit. One that another had made before must still show.
 func (p *product) excuse(file pin, change func() error) error {
 	before, err := statAt(file.dir, "", unix.AT_EMPTY_PATH)
-	if err := cmp.Or(err, change()); err != nil || before.ctime != p.ctime {
+	if err != nil {
+		return err
+	}
+	if err := change(); err != nil || before.ctime != p.ctime {
 		return err
 	}
 	after, err := statAt(file.dir, "", unix.AT_EMPTY_PATH)
@@ -116,7 +121,7 @@ func (r *Receiver) syncAndUnseal() (err error) {
 	r.sealRoom = 0
 	for _, a := range r.arrived {
 		if a.own != nil && a.own.sealed {
-			err = cmp.Or(err, unlessDisplaced(a.at(a.unseal)))
+			err = errors.Join(err, unlessDisplaced(a.at(a.unseal)))
 		}
 	}
 	return err

@@ -13,8 +13,10 @@ import (
 // directory, so it outlasts a power cut that the journal's step does not.
 const originSuffix = ".from"
 
-// undo leaves whatever another has written to the arrival's files, or has put in their place or beside them.
+// undo leaves whatever another has written to the arrival's files, or has put in their place or beside them. It goes on
+// after a failure, since no step replaces a file or removes a directory that is not empty.
 func undo(steps []message) (failed error) {
+	keepFirst := func(err error) { failed = cmp.Or(failed, err) } // a broken disk would give one for each file
 	made, windows := lastMade(steps), lostWindows(steps)
 	for _, m := range steps {
 		if hidden, ok := made[m.path]; ok && m.op == opHidden && made[m.other].op == 0 && hidden.stamp().ino != 0 { // it may have its name by now
@@ -22,7 +24,7 @@ func undo(steps []message) (failed error) {
 		}
 	}
 	for _, w := range windows {
-		failed = cmp.Or(failed, w.addLost(steps, made))
+		keepFirst(w.addLost(steps, made))
 	}
 	var states map[seal]bool
 	if len(windows) > 0 {
@@ -33,25 +35,44 @@ func undo(steps []message) (failed error) {
 			}
 		}
 	}
-	paths := sortedKeys(made)
-	for _, path := range slices.Backward(paths) {
+	changed := sortedKeys(made)
+	for _, path := range slices.Backward(changed) {
 		if !isAside(path) {
-			failed = cmp.Or(failed, unmake(path, made[path], states))
+			keepFirst(unmake(path, made[path], states))
 		}
 	}
 	for _, m := range slices.Backward(steps) {
 		if m.op == opSetAway {
-			failed, paths = cmp.Or(failed, putBack(m.other, m.path)), append(paths, m.path)
+			keepFirst(putBack(m.other, m.path))
+			changed = append(changed, m.path)
 		} else if m.op == opMade && isAside(m.path) {
-			failed = cmp.Or(failed, emptyAside(m.path), unmake(m.path, made[m.path], states))
+			origins, err := emptyAside(m.path)
+			changed = append(changed, origins...)
+			if err == nil {
+				err = unmake(m.path, made[m.path], states)
+			}
+			keepFirst(err)
 		}
 	}
 	for _, m := range slices.Backward(steps) {
 		if m.op == opAdopted {
-			failed = cmp.Or(failed, unlessDisplaced(atPath(m.path, func(s spot) error { return s.setAttrs(m.attrs) })))
+			keepFirst(giveBack(m))
+			changed = append(changed, m.path)
 		}
 	}
-	return cmp.Or(failed, syncPaths(paths)) // before the journal goes
+	return errors.Join(failed, syncPaths(changed)) // before the journal goes
+}
+
+// giveBack restores the attributes of an adopted directory. It spares another that has its path by now, as the root of a
+// share that has been mounted there does. A journal of release 0.6 names no inode.
+func giveBack(adopted message) error {
+	return unlessDisplaced(atPath(adopted.path, func(s spot) error {
+		now, err := s.stat()
+		if err != nil || adopted.offset != 0 && adopted.offset != now.ino {
+			return err
+		}
+		return s.setAttrs(adopted.attrs)
+	}))
 }
 
 func putBack(aside, path string) error {
@@ -61,10 +82,11 @@ func putBack(aside, path string) error {
 	return nil
 }
 
-// emptyAside puts back what no step has told of. A file whose name has been taken stays, and so does its link.
-func emptyAside(dir string) error {
+// emptyAside puts back what no step has told of, and returns where that belongs. A file whose name has been taken stays,
+// and so does its link.
+func emptyAside(dir string) (origins []string, err error) {
 	asides := map[string]string{} // by origin
-	err := atPath(dir, func(s spot) error {
+	err = atPath(dir, func(s spot) error {
 		return s.each(func(link spot) error {
 			aside, is := strings.CutSuffix(link.path, originSuffix)
 			if !is {
@@ -75,13 +97,22 @@ func emptyAside(dir string) error {
 			return err
 		})
 	})
-	for _, origin := range sortedKeys(asides) {
-		err = cmp.Or(err, putBack(asides[origin], origin))
-		if _, missing := lstat(asides[origin]); absent(missing) {
-			err = cmp.Or(err, atPath(asides[origin]+originSuffix, removeAll))
+	if err != nil {
+		return nil, unlessDisplaced(err)
+	}
+	origins = sortedKeys(asides)
+	for _, origin := range origins {
+		if err := putBack(asides[origin], origin); err != nil {
+			return origins, err
+		}
+		if _, missing := lstat(asides[origin]); !absent(missing) {
+			continue
+		}
+		if err := atPath(asides[origin]+originSuffix, removeAll); err != nil {
+			return origins, unlessDisplaced(err)
 		}
 	}
-	return unlessDisplaced(err)
+	return origins, nil
 }
 
 // unmake removes a file if it is still the arrival's alone. After a power cut, states has each in which the journal has a

@@ -42,7 +42,7 @@ const (
 
 	opMade    // in a journal: path is about to be made or, with an inode in offset, has been
 	opSetAway // path is about to be renamed to other
-	opAdopted // a directory had these attributes
+	opAdopted // a directory, whose inode is in offset, had these attributes
 	opPlaced  // every file is in place, so the move may commit; names are as in opHistory
 	opLeft    // the task left this file behind or, in a journal, would leave this adopted directory
 

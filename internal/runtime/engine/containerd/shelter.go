@@ -59,7 +59,10 @@ func (s shelter) save(n *transit.Note) error {
 	} else if err := errors.Join(json.NewEncoder(file).Encode(s), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return cmp.Or(os.Rename(file.Name(), shelterPath(n)), vfs.Dir(transit.Machine.Disk).Sync())
+	if err := os.Rename(file.Name(), shelterPath(n)); err != nil {
+		return err
+	}
+	return vfs.Dir(transit.Machine.Disk).Sync()
 }
 
 // takeShelter copies the records, leases their snapshots, and keeps containerd from restarting what the move stops.

@@ -54,10 +54,17 @@ func terminalDir(n *transit.Note, id string) string {
 // newTerminal is newStdio for a container with a terminal, whose output a shim cannot write to a file.
 func newTerminal(dir string, labels map[string]string) (stdio, error) {
 	s := stdio{paths: paths{Terminal: true, Stdin: filepath.Join(dir, "input"), Stdout: filepath.Join(dir, "output")}}
-	err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(dir, 0o700), unix.Mkfifo(s.Stdin, 0o600), unix.Mkfifo(s.Stdout, 0o600))
-	if err == nil {
-		s.reader, err = os.OpenFile(s.Stdout, os.O_RDWR, 0)
+	if err := os.RemoveAll(dir); err != nil {
+		return s, err
 	}
+	if err := makePipe(s.Stdin); err != nil {
+		return s, err
+	}
+	if err := makePipe(s.Stdout); err != nil {
+		return s, err
+	}
+	var err error
+	s.reader, err = os.OpenFile(s.Stdout, os.O_RDWR, 0)
 	if strings.HasPrefix(labels[outputLabel], "binary") {
 		s.Stdout = labels[outputLabel]
 	}
@@ -84,7 +91,15 @@ func (e Engine) newStdio(ctx context.Context, n *transit.Note, c client.Containe
 		return s, nil
 	}
 	s.Stdin = filepath.Join(inputsDir, rand.Text())
-	return s, cmp.Or(os.MkdirAll(inputsDir, 0o700), unix.Mkfifo(s.Stdin, 0o600))
+	return s, makePipe(s.Stdin)
+}
+
+// makePipe makes a named pipe, and the directories above it.
+func makePipe(path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return unix.Mkfifo(path, 0o600)
 }
 
 // checkUnattended fails if a client is feeding a container's input, which would be cut short. The shim has that pipe open too.

@@ -380,14 +380,19 @@ func (e Engine) remove(ctx context.Context, container string) error {
 // Stop implements engine.Engine. It does without `podman stop`, which would wait for perch-runc's delete, and so for the move.
 func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
 	members, err := inspect[container](ctx, e, "container", ids(n)...)
+	if err != nil {
+		return err
+	}
 	for _, c := range members {
-		err = cmp.Or(err, e.do(ctx, "exec", "--detach", "--user", "0", c.ID, wrapper.HoldCommand))
+		if err := e.do(ctx, "exec", "--detach", "--user", "0", c.ID, wrapper.HoldCommand); err != nil {
+			return err
+		}
 	}
 	var jobs errgroup.Group
 	for _, c := range members {
 		jobs.Go(func() error { return c.checkRuns(ctx) })
 	}
-	if err := cmp.Or(err, jobs.Wait()); err != nil {
+	if err := jobs.Wait(); err != nil {
 		return err
 	}
 	for _, c := range members {

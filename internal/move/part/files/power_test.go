@@ -1,0 +1,47 @@
+package files
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// cutDisk drops what a mounted image has not synced, and mounts what is left in its place.
+func cutDisk(t *testing.T, image, point string) {
+	t.Helper()
+	const shutDown, noFlush = 0x8004587d, 2
+	top, err := os.Open(point)
+	must(t, err)
+	must(t, unix.IoctlSetPointerInt(int(top.Fd()), shutDown, noFlush), top.Close())
+	shell(t, "/", "umount "+point+"; mount -o loop "+image+" "+point)
+}
+
+func TestTheEndOfAnArrivalOutlastsAPowerCut(t *testing.T) {
+	needs(t, "mkfs.ext4", "mkfs.xfs", "mkfs.btrfs")
+	if !isolated(t) {
+		return
+	}
+	for kind, mkfs := range disks {
+		for _, commits := range []bool{true, false} {
+			t.Log("on", kind, "a move back commits:", commits)
+			a, b := pair(t, Tree{Kind: Bind})
+			point := filepath.Dir(a.dir)
+			image := mountDisk(t, mkfs, point) // and its ledger is on another
+			fill(t, a.dir, "dir/table", "old")
+			must(t, carry(t, a, b))
+			shell(t, b.dir, "echo new >dir/table; chmod 700 . dir")
+			want, m := contents(t, point), begin(b, a)
+			must(t, m.step(false), m.step(true))
+			if commits {
+				m.commit(t)
+				want = contents(t, point)
+			} else {
+				m.abort(t)
+			}
+			cutDisk(t, image, point)
+			alike(t, want, contents(t, point))
+		}
+	}
+}
