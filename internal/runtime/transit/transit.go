@@ -100,6 +100,9 @@ type Volume struct {
 	Name string `json:"name"`
 	// Created tells the source's from a later one of that name. The target's has the note's token.
 	Created string `json:"created,omitempty"`
+	// Dir is what the runtime deletes with it. DirID tells the source's from a later one, and is empty at the target.
+	Dir   string `json:"dir,omitempty"`
+	DirID string `json:"dirID,omitempty"`
 }
 
 // A Note describes one machine's copy of a task.

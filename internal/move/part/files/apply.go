@@ -19,7 +19,7 @@ import (
 // isLeftover reports whether a file is as the task left it, and nobody else has taken it up.
 func (r *Receiver) isLeftover(p *place, s spot, now status) (bool, error) {
 	was, ok := r.left[s.path]
-	if !ok || was.stamp != stampOf(now) || p.inUse {
+	if !ok || was.stamp != stampOf(now) || p.inUse || p.doubt != nil {
 		return false, nil
 	}
 	if err := r.checkUnused(s, now, s.isLocked(now)); err != nil {
@@ -175,6 +175,9 @@ func isCompiled(p *place, s spot) bool {
 
 // setAside keeps an earlier state of the task's until the move has ended. That is beside its region, if the mount allows.
 func (r *Receiver) setAside(p *place, s spot, now status) error {
+	if err := p.checkProved(); err != nil {
+		return err
+	}
 	r.changing(p, s)
 	dir := r.asides[now.mount]
 	if dir == "" {
@@ -274,12 +277,12 @@ func (r *Receiver) restamp(s spot, f flags) error {
 	return errors.Join(err, r.journal.add(m))
 }
 
-// checkMayAdd fails in a directory of the machine's that the task only reads.
+// checkMayAdd fails in a directory of the machine's that the task only reads, and in a place that is in doubt.
 func (r *Receiver) checkMayAdd(p *place, s spot) error {
 	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
 		return obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
 	}
-	return nil
+	return p.checkProved()
 }
 
 // create makes a name where there is none.
@@ -369,6 +372,9 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 	if _, err := stat(m.path); !absent(err) {
 		return err
 	}
+	if err := p.checkProved(); err != nil {
+		return err
+	}
 	path := m.path
 	if !p.flags.has(flagProgram) {
 		path, _ = resolve(path)
@@ -394,6 +400,8 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 	a, exact := r.arrived[s.path], m.flags.has(flagExact)
 	now, missing := s.stat()
 	switch {
+	case missing == nil && m.path != "" && s.isMountPoint(now):
+		return onlyMountedHere(s.path)
 	case a != nil && a.own != nil && a.attrs.isDir() && stampOf(now) != a.own.stamp:
 		return changedMeanwhile(s.path)
 	case missing != nil || !now.isDir():
@@ -422,6 +430,12 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 	return nil
 }
 
+// isMountPoint reports whether a name leads to another mount than its directory's.
+func (s spot) isMountPoint(now status) bool {
+	dir, err := statAt(s.dir, "", unix.AT_EMPTY_PATH)
+	return err != nil || dir.mount != now.mount
+}
+
 func otherAccess(path string) error {
 	return obstacle(remedyEqual, "%s has another owner or mode on the target", path)
 }
@@ -438,7 +452,7 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 		}
 		return errFound
 	})
-	if edited := !leftover && !p.inUse && r.left[s.path].stamp == stampOf(now); edited {
+	if edited := !leftover && !p.inUse && p.doubt == nil && r.left[s.path].stamp == stampOf(now); edited {
 		has, err := s.dirXattrs()
 		if err != nil {
 			return nil, err
@@ -450,6 +464,9 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 		return r.borrow(p, s, m, now)
 	} else if !leftover && inhabited != nil && !now.sameAccess(m.attrs) {
 		return nil, otherAccess(s.path)
+	}
+	if err := p.checkProved(); err != nil {
+		return nil, err
 	}
 	if m.path == "" {
 		r.unsynced.addWayTo(p.disk, s.path)

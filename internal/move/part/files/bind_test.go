@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -112,22 +111,6 @@ func TestASourceHearsThatFilesAreShared(t *testing.T) {
 	if m.commit(t); len(m.stream) > 1000 {
 		t.Errorf("the freeze carried %d bytes", len(m.stream))
 	}
-}
-
-func TestRemoteStorageIsProvedByAProbe(t *testing.T) {
-	dir, twin := t.TempDir(), t.TempDir()
-	s, err := lstat(dir)
-	must(t, err)
-	o, err := newOffer(dir, s, &mountinfo.Info{FSType: "nfs4"})
-	must(t, err)
-	o.Boot = "another machine's"
-	for path, want := range map[string]bool{dir: true, twin: false, twin + "/none": false} {
-		if got, err := o.holds(path, readMounts); got != want || err != nil {
-			t.Errorf("%s: got %v and %v, want %v", path, got, err, want)
-		}
-	}
-	must(t, o.withdraw())
-	alike(t, contents(t, twin), contents(t, dir))
 }
 
 func TestAMoveBackReplacesOnlyWhatTheTaskLeft(t *testing.T) {

@@ -5,7 +5,7 @@
 //
 // Files are of two sorts. A private tree, such as a container's layer, has a fresh place at the target, which is made to
 // match. The rest lie among the machine's own files, and keep their paths. Those are left alone if both machines prove
-// to share them. Otherwise they may only fill free places, match what is there, or replace what this task left behind.
+// to share them, and only compared if nothing is proved. Otherwise they may only fill free places, match what is there, or replace what this task left behind.
 // All of that is journalled, so that it can be undone by any process.
 package files
 

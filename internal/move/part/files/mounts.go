@@ -15,7 +15,7 @@ var kernelTypes = []string{
 	"fuse.portal", "fusectl", "hugetlbfs", "mqueue", "nfsd", "nsfs", "proc", "pstore", "resctrl", "rpc_pipefs", "securityfs", "selinuxfs", "sysfs", "tracefs",
 }
 
-// remoteTypes are those that other machines may be using. They are never copied.
+// remoteTypes are known to have a server, which may not answer. Whether files may be copied is for [RemoteStorage] to say.
 var remoteTypes = []string{"9p", "afs", "beegfs", "ceph", "cifs", "fuse", "gfs2", "gpfs", "lustre", "nfs", "nfs4", "ocfs2", "smb3", "virtiofs", "wekafs"}
 
 func isKernels(m *mountinfo.Info) bool { return slices.Contains(kernelTypes, m.FSType) }

@@ -50,6 +50,7 @@ func (p *traveller) site(machine string) *site {
 			must(p.t, os.Rename(p.common, p.common+"-"+p.shown), os.Rename(p.dir(machine), p.common))
 			p.shown = machine
 		}
+		bootID = func() (string, error) { return machine, nil } // or it would be one directory that is being replaced
 	}}
 }
 

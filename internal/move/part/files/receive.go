@@ -68,10 +68,13 @@ type Receiver struct {
 // A place is a region at the target.
 type place struct {
 	root
-	given    string
-	flags    flags
-	proof    proof
-	shared   bool
+	given  string
+	flags  flags
+	proof  proof
+	shared bool
+	// doubt is set unless it is shared, or proved to be another than the source's. mayAsk says that a question might end that.
+	doubt    *Obstacle
+	mayAsk   bool
 	upper    string   // of a layer
 	volume   bool     // which its runtime would give to any container
 	disk     *os.File // see [syncer.system]
@@ -200,7 +203,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 	case opHistory:
 		return r.begin(m.names)
 	case opRegion:
-		return r.addPlace(m)
+		return r.addPlace(ctx, m)
 	case opVolumes:
 		if r.task.Recorder == nil || slices.ContainsFunc(m.names, func(path string) bool { return !isAbsolute(path) }) {
 			return malformed(m)
@@ -229,6 +232,11 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		return malformed(m)
 	}
 	p := r.places[m.region]
+	if p.doubt != nil && m.op != opMounts && m.op != opAlias {
+		if err := r.settleDoubt(ctx, p, m); err != nil {
+			return err
+		}
+	}
 	switch {
 	case m.op == opMounts:
 		return r.checkMounts(p, m)
@@ -328,16 +336,20 @@ func resolve(path string) (string, error) {
 	return found, err
 }
 
-func (r *Receiver) addPlace(m message) (err error) {
+func (r *Receiver) addPlace(ctx context.Context, m message) (err error) {
 	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags}
 	if isProgram := r.task.Recorder != nil; isProgram != p.flags.has(flagProgram) || isProgram && p.flags.has(flagPrivate) {
 		return malformed(m)
 	}
+	unproved := p.flags.has(flagPrivate) && len(m.data) == 0 // as release 0.6 sends it
+	if !unproved && json.Unmarshal(m.data, &p.proof) != nil {
+		return malformed(m)
+	}
 	if p.flags.has(flagPrivate) {
 		err = r.locatePrivate(p)
-	} else if !isAbsolute(m.path) || json.Unmarshal(m.data, &p.proof) != nil {
+	} else if !isAbsolute(m.path) {
 		err = malformed(m)
-	} else if err = r.locate(p); err == nil && !p.shared {
+	} else if err = r.locate(ctx, p); err == nil && !p.shared {
 		err = r.findStorage(p, p.path)
 	}
 	if err == nil {
@@ -369,6 +381,9 @@ func (r *Receiver) locatePrivate(p *place) error {
 		return err
 	}
 	p.upper, p.allocate, p.volume = trees[i].Upper, trees[i].Allocate, trees[i].Kind == Volume
+	if err := p.judgePrivate(); err != nil {
+		return err
+	}
 	stored := p.stored()
 	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err
@@ -384,20 +399,13 @@ func (r *Receiver) locatePrivate(p *place) error {
 }
 
 // locate finds a region among the machine's files, and whether they are the source's.
-func (r *Receiver) locate(p *place) (err error) {
+func (r *Receiver) locate(ctx context.Context, p *place) (err error) {
 	if !p.flags.has(flagProgram) { // the runtime will follow its links too
 		if p.path, err = resolve(p.given); err != nil {
 			return err
 		}
 	}
-	if p.shared, err = p.proof.holds(p.path, r.mounts); err != nil {
-		return err
-	}
-	if p.shared {
-		bell, err := p.proof.ring(p.path)
-		if bell != nil {
-			r.bells = append(r.bells, bell)
-		}
+	if err := r.judge(ctx, p); err != nil || p.shared || p.doubt != nil {
 		return err
 	}
 	// Both machines may show one directory in two places. It is filled once.
@@ -418,10 +426,14 @@ func (r *Receiver) checkMounts(p *place, m message) error {
 	table, err := r.mounts()
 	for _, point := range table.under(p.path) {
 		if !slices.Contains(m.names, point) && (!p.flags.has(flagProgram) || within(m.other, point)) {
-			return obstacle("unmount it, or choose another host", "only the target has a file system mounted at %s", filepath.Join(p.path, point))
+			return onlyMountedHere(filepath.Join(p.path, point))
 		}
 	}
 	return err
+}
+
+func onlyMountedHere(path string) error {
+	return obstacle("unmount it, or choose another host", "only the target has a file system mounted at %s", path)
 }
 
 func (p *place) remedyMissing() string {

@@ -33,6 +33,17 @@ type region struct {
 	listeners *listeners
 }
 
+// stored returns where its files take room.
+func (r *region) stored() string { return cmp.Or(r.upper, r.path) }
+
+// stat follows a link only to a private tree, whose path may be a descriptor's.
+func (r *region) stat() (status, error) {
+	if r.flags.has(flagPrivate) {
+		return stat(r.path)
+	}
+	return lstat(r.path)
+}
+
 // An alias is another path by which a container mounts a part of a region.
 type alias struct{ given, rel string }
 

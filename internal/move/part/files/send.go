@@ -33,12 +33,14 @@ const (
 
 // A Sender sends a task's files for one move.
 type Sender struct {
-	task    Task
-	history []string // the last token is this move's
-	seed    maphash.Seed
-	watcher watcher
-	users   *users
-	brought map[string]likeness // as in a record
+	task     Task
+	history  []string // the last token is this move's
+	seed     maphash.Seed
+	watcher  watcher
+	kernel   kernelMark
+	answerer answerer
+	users    *users
+	brought  map[string]likeness // as in a record
 
 	channels map[channelKey]*channel
 	names    map[string]*name // by path
@@ -63,7 +65,7 @@ type Sender struct {
 type channel struct {
 	*region
 	number   uint64
-	offer    offer
+	offer    *offer
 	inMemory bool
 	overlay  bool
 	// ahead says that it had a bell before the freeze, so the last round has heard whether it is shared.
@@ -273,10 +275,13 @@ func (p *pass) put(c *channel, m message) {
 func (p *pass) open(r *region) (c *channel, isNew bool, err error) {
 	key := r.key()
 	if c = p.channels[key]; c == nil {
-		if c, err = p.announce(r); err != nil {
+		c, err = p.announce(r)
+		if c != nil { // whose offer must be withdrawn in any case
+			p.channels[key], isNew = c, true
+		}
+		if err != nil {
 			return nil, false, err
 		}
-		p.channels[key], isNew = c, true
 	}
 	c.region = r
 	if !r.flags.has(flagPrivate | flagPartial) {
@@ -289,25 +294,11 @@ func (p *pass) open(r *region) (c *channel, isNew bool, err error) {
 }
 
 func (p *pass) announce(r *region) (*channel, error) {
-	top, err := lstat(r.path)
-	if err != nil {
+	c := &channel{region: r, number: uint64(len(p.channels)), inMemory: inMemory(r.stored()), overlay: isOverlay(r.path)}
+	if err := p.makeOffer(c); err != nil {
 		return nil, err
 	}
-	mount := p.mounts.of(top)
-	c := &channel{region: r, number: uint64(len(p.channels)), inMemory: inMemory(cmp.Or(r.upper, r.path)), overlay: isOverlay(r.path)}
-	var proof []byte
-	if !r.flags.has(flagPrivate) {
-		if c.offer, err = newOffer(r.path, top, mount); err != nil {
-			return nil, err
-		}
-		unheard := p.listeners.checkRoot(c.offer.dir) == nil
-		if c.ahead = !p.final && !isRemote(mount) && c.number < maxBells && unheard; c.ahead {
-			if err := c.offer.listen(); err != nil {
-				return nil, err
-			}
-		}
-		proof, _ = json.Marshal(c.offer.proof)
-	}
+	proof, _ := json.Marshal(c.offer.proof)
 	p.put(c, message{op: opRegion, flags: r.flags, path: r.given, data: proof})
 	for _, a := range r.aliases {
 		p.put(c, message{op: opAlias, path: a.rel, other: a.given})
@@ -317,8 +308,8 @@ func (p *pass) announce(r *region) (*channel, error) {
 		return c, nil
 	case r.refusal != nil:
 		return c, p.refuse(c, r.refusal)
-	case isRemote(mount):
-		return c, p.refuse(c, obstacle(remedyMount, "%s is on %s storage, and the target cannot prove that it has the same", r.given, mount.FSType))
+	case c.offer.remote != "":
+		return c, p.refuse(c, obstacle(remedyMount, "%s is on %s storage, and the target cannot prove that it has the same", r.given, c.offer.remote))
 	}
 	above := ancestors(r.given)
 	if r.flags.has(flagPartial) && r.given != "/" {
@@ -336,6 +327,31 @@ func (p *pass) announce(r *region) (*channel, error) {
 		p.put(c, message{op: opExpect, names: names})
 	}
 	return c, nil
+}
+
+// makeOffer gives a channel the means to prove its storage.
+func (p *pass) makeOffer(c *channel) (err error) {
+	if c.offer, err = p.newOffer(c.region); err != nil {
+		return err
+	}
+	switch private := c.flags.has(flagPrivate); {
+	case private && c.offer.remote != "":
+		return remotePrivate(c.path, c.offer.remote)
+	case private:
+		return nil
+	case c.offer.remote != "":
+		c.offer.makeProbe()
+		return nil
+	}
+	dir := cmp.Or(c.offer.dir, filepath.Dir(c.path))
+	c.ahead = !p.final && c.number < maxBells && p.listeners.checkRoot(dir) == nil
+	if c.ahead {
+		if err := c.offer.listen(dir); err != nil {
+			return err
+		}
+	}
+	p.answerer.add(c.offer)
+	return nil
 }
 
 // refuse leaves a failure in the machine's files to the target, where it does not count if they are shared.
@@ -438,7 +454,7 @@ func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 // leftovers returns the machine's files that the task has taken with it.
 func (s *Sender) leftovers() (all []*name) {
 	for _, n := range s.names {
-		if n.mode == 0 || n.channel.flags.has(flagPrivate) || n.channel.silent {
+		if n.mode == 0 || n.channel.flags.has(flagPrivate) || n.channel.silent || n.channel.offer.asked.Load() {
 			continue
 		} else if n.channel.flags.letWrite(n.mine) || s.brought[n.path].stamp == stampOf(n.status) { // or it is the machine's own
 			all = append(all, n)
@@ -520,7 +536,8 @@ func (s *Sender) close() error {
 	s.LetGo()
 	s.watcher.close()
 	s.holes.close()
-	err := s.recordErr
+	s.answerer.close()
+	err := errors.Join(s.recordErr, s.kernel.close())
 	for _, c := range s.channels {
 		err = errors.Join(err, c.offer.withdraw())
 	}

@@ -1,158 +1,238 @@
 package files
 
 import (
-	"crypto/rand"
+	"context"
 	"errors"
-	"fmt"
-	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
-	"strings"
-	"sync"
+	"slices"
+	"time"
 
-	"github.com/moby/sys/mountinfo"
-	"golang.org/x/sys/unix"
+	"perch.example/perch/internal/base/wait"
 )
 
-// A proof lets a target tell whether its path leads to the very file that the source's does. Equal names, sizes or
-// contents show nothing: a copy has them too.
-type proof struct {
-	// Under one kernel, the device and the inode settle it.
-	Boot string `json:"boot"`
-	Dev  uint64 `json:"dev"`
-	Ino  uint64 `json:"ino"`
-	// Bell is a byte of the directory that such a target locks, so that the source stops sending what it would ignore.
-	Bell int64 `json:"bell,omitempty"`
-	// Probe is a file with a random name, which the source has just made in a directory on remote storage.
-	Probe string `json:"probe,omitempty"`
-	// Handle is the server's address and its name for the file, where no probe can be made.
-	Handle string `json:"handle,omitempty"`
+// These judge a [proof] at the target. A place is shared, or is proved to be another than the source's, or else has a
+// doubt. Only the second is ever changed.
+
+// A network file system that caches may show a new name late. These bound the wait for one, which comes before a refusal
+// or a comparison.
+const probeTimeout, probeTimeoutInFreeze = 3 * time.Second, 250 * time.Millisecond
+
+const remedyPrivate = "keep the runtime's storage on a local disk, and give the container shared files as a bind mount"
+
+func remotePrivate(path, fsType string) *Obstacle {
+	return obstacle(remedyPrivate, "the container's own files at %s are on %s storage, where a move cannot tell two hosts' copies apart", path, fsType)
 }
 
-var bootID = sync.OnceValues(func() (string, error) {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id), err
-})
-
-// An offer is the source's side of a proof.
-type offer struct {
-	proof
-	dir   string
-	owner status   // of dir
-	bell  *os.File // dir, if there is a bell
+// ofThisKernel reports whether the source certainly runs under this kernel. Release 0.6 gives only its boot id.
+func (p proof) ofThisKernel() (bool, error) {
+	boot, err := bootID()
+	if err != nil || boot != p.Boot {
+		return false, err
+	}
+	if p.Kernel == 0 {
+		return true, nil
+	}
+	return hasKernelMark(p.Kernel)
 }
 
-func dirOf(path string, s status) string {
+// judgePrivate fails unless a tree that the runtime has just made is another than the source's. The source would delete
+// what is shared, and so would an abort.
+func (p *place) judgePrivate() error {
+	remote, err := RemoteStorage(p.stored())
+	if err != nil {
+		return err
+	}
+	if remote != "" {
+		return remotePrivate(p.path, remote)
+	}
+	top, err := stat(p.path)
+	if err != nil || top.inode != (inode{p.proof.Dev, p.proof.Ino}) {
+		return unlessDisplaced(err)
+	}
+	if same, err := p.proof.ofThisKernel(); err != nil || !same {
+		return err
+	}
+	return obstacle("give each host's runtime storage of its own", "both hosts keep the container's own files in one %s", p.path)
+}
+
+// judge finds whether a place among the machine's files is shared, or in doubt.
+func (r *Receiver) judge(ctx context.Context, p *place) error {
+	remote, err := RemoteStorage(p.path)
+	if err != nil {
+		return err
+	}
+	found, top, err := nearest(p.path)
+	if err != nil {
+		return err
+	}
+	oneKernel, err := p.proof.ofThisKernel()
+	if err != nil {
+		return err
+	}
+	exists := found == p.path
+	oneNumber := exists && top.inode == inode{p.proof.Dev, p.proof.Ino}
+	if oneKernel && oneNumber {
+		return errors.Join(p.share(), r.ring(p, top))
+	}
+	if exists {
+		seen, err := r.seesProbe(ctx, p, top)
+		if err != nil {
+			return err
+		}
+		if seen {
+			return p.share()
+		}
+	}
+	boot, err := bootID()
+	switch {
+	case err != nil:
+		return err
+	case remote != "":
+		p.doubt = obstacle(remedyMount, "the target has %s on %s storage, and cannot prove whether that is the source's", p.given, remote)
+		p.mayAsk = exists
+	case oneNumber && boot == p.proof.Boot && top.born.Nano() == p.proof.Born: // or the source has just ended, and its mark with it
+		p.doubt = obstacle("reboot one of them", "the hosts seem to be clones of one running machine, so the target cannot prove whether its %s is the source's", p.given)
+	case oneKernel:
+		return r.judgeOverlap(p, top)
+	}
+	return nil
+}
+
+// judgeOverlap doubts a place that one kernel shows to lie in the source's region, or around it. top is the nearest file.
+func (r *Receiver) judgeOverlap(p *place, top status) error {
+	if p.proof.Inner == "" {
+		return nil
+	}
+	mounts, err := r.mounts()
+	if err != nil {
+		return err
+	}
+	ours, theirs := locate(mounts.of(top), p.path), location{p.proof.Major, p.proof.Minor, p.proof.Inner}
+	if ours == theirs {
+		p.doubt = obstacle(remedyRetry, "the hosts share %s, and it was replaced during the move", p.given)
+	} else if !p.flags.has(flagPartial) && (ours.within(theirs) || theirs.within(ours)) {
+		p.doubt = obstacle(remedyMount, "one host's %s lies inside the other's", p.given)
+	}
+	return nil
+}
+
+// share notes that a place is the source's own.
+func (p *place) share() error {
+	p.shared, p.doubt = true, nil
+	if p.proof.Writable && p.flags.letWrite(false) && isReadOnlyAt(p.path) {
+		return obstacle("mount it for writing, or choose another host", "the hosts share %s, but the target has it read-only", p.given)
+	}
+	return nil
+}
+
+// ring tells a source under this kernel that a place is shared, until the arrival ends.
+func (r *Receiver) ring(p *place, top status) error {
+	if p.proof.Bell <= 0 {
+		return nil
+	}
+	dir, err := os.Open(bellDir(p.path, top))
+	if err != nil {
+		return err
+	}
+	r.bells = append(r.bells, dir)
+	return lockByte(dir, p.proof.Bell)
+}
+
+func bellDir(path string, s status) string {
 	if s.isDir() {
 		return path
 	}
 	return filepath.Dir(path)
 }
 
-func newOffer(path string, s status, m *mountinfo.Info) (o offer, err error) {
-	o = offer{proof: proof{Dev: s.dev, Ino: s.ino}, dir: dirOf(path, s)}
-	if o.Boot, err = bootID(); err != nil {
-		return o, err
+// seesProbe reports whether a place is on the source's remote storage.
+func (r *Receiver) seesProbe(ctx context.Context, p *place, top status) (bool, error) {
+	if p.proof.Handle != "" {
+		mounts, err := r.mounts()
+		return err == nil && p.proof.Handle == serversHandle(p.path, mounts.of(top)), err
 	}
-	if !isRemote(m) {
-		return o, nil
-	}
-	if o.owner, err = stat(o.dir); err != nil {
-		return o, err
-	}
-	name := movePrefix + rand.Text()
-	if o.withRights(func() error { return os.WriteFile(filepath.Join(o.dir, name), nil, 0o600) }) == nil {
-		o.Probe = name
-	} else {
-		o.Handle = serversHandle(path, m)
-	}
-	return o, nil
-}
-
-// listen lets the target answer.
-func (o *offer) listen() (err error) {
-	o.Bell = 1 + mathrand.Int64N(1<<62)
-	o.bell, err = os.OpenFile(o.dir, unix.O_DIRECTORY, 0)
-	return err
-}
-
-// withRights tries again as the directory's owner, since servers seldom trust root.
-func (o offer) withRights(f func() error) error {
-	if err := f(); !errors.Is(err, os.ErrPermission) {
-		return err
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends here
-		result <- errors.Join(unix.Setfsgid(int(o.owner.gid)), unix.Setfsuid(int(o.owner.uid)), f())
-	}()
-	return <-result
-}
-
-// serversHandle returns nothing unless the file system's handles come from its server.
-func serversHandle(path string, m *mountinfo.Info) string {
-	handle, _, err := unix.NameToHandleAt(atCwd, path, 0)
-	if err != nil || !strings.HasPrefix(m.FSType, "nfs") && m.FSType != "ceph" {
-		return ""
-	}
-	server := m.Source
-	for option := range strings.SplitSeq(m.VFSOptions, ",") {
-		if strings.HasPrefix(option, "addr=") {
-			server += "," + option
-		}
-	}
-	return fmt.Sprintf("%s %x", server, handle.Bytes())
-}
-
-// answered reports whether the target has said that it shares the files.
-func (o offer) answered() bool {
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: o.Bell, Len: 1}
-	return o.bell != nil && unix.FcntlFlock(o.bell.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK && lock.Start == o.Bell
-}
-
-func (o *offer) withdraw() (err error) {
-	if o.bell != nil {
-		err = o.bell.Close()
-	}
-	if o.Probe != "" {
-		err = o.withRights(func() error { return os.RemoveAll(filepath.Join(o.dir, o.Probe)) })
-	}
-	o.bell, o.Probe = nil, ""
-	return err
-}
-
-// holds reports whether the file at a path with no links is the source's.
-func (p proof) holds(path string, mounts func() (mountTable, error)) (bool, error) {
-	s, err := lstat(path)
-	if absent(err) {
+	if !isMoves(p.proof.Probe) {
 		return false, nil
-	} else if err != nil {
+	}
+	dir, owner, err := dirOf(p.path, top)
+	if err != nil || dir == "" {
 		return false, err
 	}
-	if boot, err := bootID(); err != nil || boot == p.Boot && s.inode == (inode{p.Dev, p.Ino}) {
-		return err == nil, err
-	}
-	if strings.HasPrefix(p.Probe, movePrefix) && !strings.Contains(p.Probe, "/") {
-		probe, err := lstat(filepath.Join(dirOf(path, s), p.Probe))
-		return err == nil && probe.mount == s.mount, nil
-	}
-	if p.Handle == "" {
-		return false, nil
-	}
-	table, err := mounts()
-	return err == nil && p.Handle == serversHandle(path, table.of(s)), err
+	return r.awaitName(ctx, dir, owner, p.proof.Probe), nil
 }
 
-// ring answers a proof that holds, until the result is closed.
-func (p proof) ring(path string) (*os.File, error) {
-	s, err := lstat(path)
-	if err != nil || p.Bell <= 0 {
-		return nil, err
+// awaitName reports whether a directory comes to have a name. It also lists the directory, since a client may remember
+// for long that it has looked for the name in vain.
+func (r *Receiver) awaitName(ctx context.Context, dir string, owner status, name string) bool {
+	look := func() error {
+		if _, err := lstat(filepath.Join(dir, name)); !absent(err) {
+			return err
+		}
+		all, err := os.ReadDir(dir)
+		if err == nil && !slices.ContainsFunc(all, func(e os.DirEntry) bool { return e.Name() == name }) {
+			return os.ErrNotExist
+		}
+		return err
 	}
-	dir, err := os.Open(dirOf(path, s))
+	end := time.Now().Add(probeTimeout)
+	if r.final {
+		end = time.Now().Add(probeTimeoutInFreeze)
+	}
+	for withRights(owner, look) != nil {
+		if time.Now().After(end) || !wait.For(ctx, askEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+// ask finds whether a place on remote storage is a directory of the source's own disk. It asks only once.
+func (r *Receiver) ask(ctx context.Context, p *place) error {
+	name := p.proof.Question
+	if !p.mayAsk || !isMoves(name) {
+		return nil
+	}
+	p.mayAsk = false
+	top, err := lstat(p.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return dir, os.NewSyscallError("fcntl", unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: p.Bell, Len: 1}))
+	dir, owner, err := dirOf(p.path, top)
+	if err != nil || dir == "" {
+		return err
+	}
+	question := filepath.Join(dir, name)
+	if withRights(owner, func() error { return os.Mkdir(question, 0o700) }) != nil {
+		return nil // as on a read-only share, and the doubt stays
+	}
+	answered := r.awaitName(ctx, question, owner, name)
+	err = withRights(owner, func() error { return os.RemoveAll(question) })
+	if !answered {
+		return err
+	}
+	return p.share() // and the source removes a question that is left
+}
+
+// settleDoubt comes before each message about a place in doubt. It fails if the task may write there, unless the place
+// turns out to be shared. What the task only reads can be compared, whosever it is.
+func (r *Receiver) settleDoubt(ctx context.Context, p *place, m message) error {
+	writes := p.flags.letWrite(m.flags.has(flagMine))
+	if writes || m.op == opRefuse || !p.flags.has(flagPartial) {
+		if err := r.ask(ctx, p); err != nil {
+			return err
+		}
+	}
+	if writes && m.op != opRefuse {
+		return p.checkProved()
+	}
+	return nil
+}
+
+// checkProved comes before each change to a place.
+func (p *place) checkProved() error {
+	if p.doubt != nil {
+		return p.doubt
+	}
+	return nil
 }

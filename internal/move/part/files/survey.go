@@ -93,9 +93,16 @@ func Look(ctx context.Context, task Task, maxNeeds int) (survey Survey, err erro
 func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	top, err := lstat(r.path)
 	private := r.flags.has(flagPrivate)
-	if err != nil || !private && isRemote(p.mounts.of(top)) {
+	if err != nil {
 		return nil, err
-	} else if r.refusal != nil {
+	}
+	if remote, err := RemoteStorage(r.stored()); err != nil || remote != "" { // of which only a move can prove anything
+		if err == nil && private {
+			survey.Obstacles = append(survey.Obstacles, remotePrivate(r.path, remote))
+		}
+		return nil, err
+	}
+	if r.refusal != nil {
 		return []claim{{r.given, top.inode, 0, *r.refusal, false}}, nil
 	}
 	names, err := p.list(&channel{region: r})
@@ -112,7 +119,7 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	if steps := journalSize(sent); steps >= minRoomClaim && (r.exclusive || !private) { // as in [place.journalled]
 		survey.Disk += steps
 	}
-	if stored := cmp.Or(r.upper, r.path); inMemory(stored) {
+	if stored := r.stored(); inMemory(stored) {
 		survey.Memory += size
 	} else if survey.Disk += size; size >= minRoomClaim {
 		if mount, other := p.otherDisk(stored); other {
@@ -168,7 +175,8 @@ func (p *pass) otherDisk(path string) (mount entry, other bool) {
 	return mount, err == nil && ledgerErr == nil && p.mounts.systemOf(s) != p.mounts.systemOf(ledger)
 }
 
-// eachClaim visits those among a survey's needs that this machine does not share, each with its path here.
+// eachClaim visits those among a survey's needs that this machine does not share, each with its path here. It passes over
+// remote storage, which may be the source's disk.
 func eachClaim(needs []byte, visit func(c claim, path string)) error {
 	if len(needs) == 0 {
 		return nil
@@ -183,7 +191,11 @@ func eachClaim(needs []byte, visit func(c claim, path string)) error {
 		if c.refusal.Reason == "" && !c.room {
 			proved, _ = lstat(filepath.Dir(path))
 		}
-		if r.Err() == nil && (!sameKernel || proved.inode != c.inode) {
+		if r.Err() != nil || sameKernel && proved.inode == c.inode {
+			continue
+		}
+		remote, unknown := RemoteStorage(path)
+		if err = errors.Join(err, unknown); remote == "" && unknown == nil {
 			visit(c, path)
 		}
 	}

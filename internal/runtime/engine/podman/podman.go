@@ -54,7 +54,11 @@ const listTries = 5
 
 // has reports whether there is a container, pod, volume, image or network with a name.
 func (e Engine) has(ctx context.Context, kind, name string) (bool, error) {
-	err := e.do(ctx, kind, "exists", "--", name)
+	return isFound(e.do(ctx, kind, "exists", "--", name))
+}
+
+// isFound reads the outcome of an exists command.
+func isFound(err error) (bool, error) {
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return false, nil
 	}

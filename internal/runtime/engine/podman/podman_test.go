@@ -33,7 +33,7 @@ func TestOnlyTheTasksOwnVolumeIsRemoved(t *testing.T) {
 		podman := Engine(func(_ context.Context, args ...string) ([]byte, error) {
 			switch args[0] + " " + args[1] {
 			case "volume inspect":
-				return fmt.Appendf(nil, `[{"Name": "data", "Mountpoint": %q, "CreatedAt": %q}]`, dir, c.created), nil
+				return fmt.Appendf(nil, `[{"Name": "data", "Driver": "local", "Mountpoint": %q, "CreatedAt": %q}]`, dir, c.created), nil
 			case "container inspect":
 				return fmt.Appendf(nil, `[{"Name": "other", "Mounts": [{"Type": "bind", "Source": %q}]}]`, c.bound), nil
 			case "volume rm":

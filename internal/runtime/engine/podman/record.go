@@ -144,20 +144,28 @@ func (e Engine) Prepare(ctx context.Context, n *transit.Note, text []byte) error
 		expect(false, "volume", v.Name)
 	}
 	for _, c := range r.Containers {
-		expect(false, "container", c.ID)
+		checks.Go(func() error { return e.checkUnstored(ctx, c.ID) })
 		expect(false, "container", c.Name)
 	}
 	if r.Pod != nil {
 		expect(false, "pod", r.Pod.Name)
 	}
 	checks.Go(func() error { return e.checkBinds(ctx, n, r.Containers) })
-	err = checks.Wait()
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	if err := e.checkPlaces(ctx, r.Volumes); err != nil {
+		return err
+	}
+	for i, v := range r.Volumes { // which are this machine's from now on
+		n.Volumes[i].Dir, n.Volumes[i].DirID = v.dir(), ""
+	}
 	for _, image := range r.Images {
-		if err == nil {
-			err = e.fetch(ctx, image)
+		if err := e.fetch(ctx, image); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // hasExactly is has, but takes no name for the beginning of an id.
@@ -276,18 +284,15 @@ func (e Engine) create(ctx context.Context, n *transit.Note, c record, volumes [
 
 // checkPaths fails unless Podman has made a container's files where the source's configuration has them.
 func (c container) checkPaths(n *transit.Note, bundle string, config *specs.Spec) error {
-	differs := func(path string) error {
-		return fmt.Errorf("the source's Podman has %s, and the target's does not; give both the same storage paths", path)
-	}
 	if c.StaticDir != bundle {
-		return differs(bundle)
+		return errOtherPaths(bundle)
 	}
 	for _, m := range config.Mounts {
 		elsewhere := func(v mount) bool {
 			return v.Type == "volume" && v.Destination == m.Destination && v.Source != m.Source
 		}
 		if _, err := os.Stat(m.Source); err != nil && isPrivate(n, m.Source) || slices.ContainsFunc(c.Mounts, elsewhere) {
-			return differs(m.Source)
+			return errOtherPaths(m.Source)
 		}
 	}
 	return nil

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/runtime/transit"
 )
@@ -40,20 +38,50 @@ func volumesOf(containers []container) (names []string) {
 	return names
 }
 
-// ownVolumes returns those that go with a task: plain directories of this machine. It fails if another container has one
-// of them too, since the two would part ways.
+// isOwn reports whether a volume is a plain directory of this machine's, which a move copies and then deletes. Whatever its
+// driver says, one on remote storage or with a mount on it may have files of others', or be the target's too.
+func (v volume) isOwn() (bool, error) {
+	if v.Driver != "local" || v.Options["device"] != "" && v.Options["type"] != "tmpfs" {
+		return false, nil
+	}
+	if v.Options["type"] == "tmpfs" { // which Podman mounts on it
+		remote, err := files.RemoteStorage(v.dir())
+		return remote == "" && err == nil, err
+	}
+	return files.IsPlainDir(v.dir())
+}
+
+// dir returns what Podman deletes with a volume.
+func (v volume) dir() string { return filepath.Dir(v.Mountpoint) }
+
+// ownVolumes returns those that go with a task. It fails if another container has one of them too, since the two would
+// part ways. The rest are treated as bind mounts, and the target must have volumes of their names.
 func (e Engine) ownVolumes(ctx context.Context, members, others []container) (own []transit.Volume, err error) {
 	volumes, err := inspect[volume](ctx, e, "volume", volumesOf(members)...)
+	if err != nil {
+		return nil, err
+	}
 	for _, v := range volumes {
-		if v.Driver != "local" || v.Options["device"] != "" && v.Options["type"] != "tmpfs" {
+		isOwn, err := v.isOwn()
+		if err != nil {
+			return nil, err
+		}
+		if !isOwn && v.Anonymous {
+			return nil, fmt.Errorf("the anonymous volume at %s is on remote storage or has a mount on it, and Podman may delete it with its container; give it a name", v.Mountpoint)
+		}
+		if !isOwn {
 			continue
 		}
 		if user := v.userAmong(others); user != "" { // the copying of files finds those that run
 			return nil, fmt.Errorf("container %s has the volume %s too, and would be left with a stale copy", user, v.Name)
 		}
-		own = append(own, transit.Volume{Name: v.Name, Created: v.CreatedAt})
+		id, err := files.Identify(v.dir())
+		if err != nil {
+			return nil, err
+		}
+		own = append(own, transit.Volume{Name: v.Name, Created: v.CreatedAt, Dir: v.dir(), DirID: id})
 	}
-	return own, err
+	return own, nil
 }
 
 // userAmong names a container that mounts any of a volume, by its name or by a path.
@@ -69,9 +97,6 @@ func (v volume) userAmong(containers []container) string {
 	return ""
 }
 
-// localDisks are the kinds of file system that no other machine can have.
-var localDisks = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */}
-
 // sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some or all of.
 func (c container) sharesLocalBind(other container, arriving bool) string {
 	for _, m := range c.Mounts {
@@ -81,8 +106,7 @@ func (c container) sharesLocalBind(other container, arriving bool) string {
 		if m.Type != "bind" || !m.RW || other.State.Status == "running" || !slices.ContainsFunc(other.Mounts, within) {
 			continue
 		}
-		var disk unix.Statfs_t
-		if unix.Statfs(m.Source, &disk) == nil && slices.Contains(localDisks, disk.Type) {
+		if remote, _ := files.RemoteStorage(m.Source); remote == "" { // which it is unless the opposite is known
 			return m.Source
 		}
 	}
@@ -176,41 +200,4 @@ func labelFlags(labels map[string]string, token string) (flags []string) {
 		}
 	}
 	return append(flags, "--label="+transit.Label+"="+token)
-}
-
-// removeVolumes spares one that has taken the name of the note's, and one that another has begun to use.
-func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
-	if len(n.Volumes) == 0 {
-		return nil
-	} else if err := e.remove(ctx, firstUser(n)); err != nil {
-		return err
-	}
-	others, err := e.others(ctx, n)
-	if err != nil {
-		return err
-	}
-	for _, noted := range n.Volumes {
-		found, err := inspect[volume](ctx, e, "volume", noted.Name)
-		if err != nil {
-			if exists, unknown := e.has(ctx, "volume", noted.Name); exists || unknown != nil {
-				return err
-			}
-			continue
-		}
-		v := found[0]
-		if v.Name != noted.Name { // which has gone, and Podman took for the beginning of another's
-			continue
-		}
-		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(others) != "" {
-			continue
-		}
-		user, err := files.UsedByOthers(n.Machine, v.Mountpoint)
-		if err == nil && user == "" {
-			err = e.do(ctx, "volume", "rm", v.Name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
