@@ -1,6 +1,7 @@
 package files
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -42,6 +43,42 @@ func TestTheEndOfAnArrivalOutlastsAPowerCut(t *testing.T) {
 			}
 			cutDisk(t, image, point)
 			alike(t, want, contents(t, point))
+		}
+	}
+}
+
+func TestAPowerCutBringsBackNoHiddenName(t *testing.T) {
+	needs(t, "mkfs.btrfs")
+	if !isolated(t) {
+		return
+	}
+	a, b := pair(t, Tree{Kind: Bind})
+	image := mountDisk(t, disks["btrfs"], filepath.Dir(b.dir))
+	// As a spool does, it syncs each new file, and not the removal of an old one.
+	const kept = 60
+	next := 0
+	spool := func(dir string, files int) {
+		for range files {
+			sub := fill(t, fmt.Sprint(dir, "/", next%4), fmt.Sprint(next), noise(0, 3000))
+			must(t, syncPath(fmt.Sprint(sub, "/", next)), syncPath(sub), os.RemoveAll(fmt.Sprint(sub, "/", next-kept)))
+			next++
+		}
+	}
+	for i := range 2 * manyFiles { // so that the first round syncs the whole disk
+		fill(t, a.dir, fmt.Sprint("idle/", i), "x")
+	}
+	spool(a.dir, kept)
+	m := begin(a, b)
+	for _, final := range []bool{false, false, false, true} {
+		must(t, m.step(final))
+		spool(a.dir, 12)
+	}
+	m.commit(t)
+	spool(b.dir, kept)
+	cutDisk(t, image, filepath.Dir(b.dir))
+	for rel := range picture(t, b.dir) {
+		if isHidden(rel) {
+			t.Error(rel, "is back")
 		}
 	}
 }

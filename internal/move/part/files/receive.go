@@ -644,6 +644,9 @@ func (r *Receiver) Keep() (err error) {
 	if slices.ContainsFunc(r.places, func(p *place) bool { return !p.flags.has(flagPrivate) }) { // the task may have left such files elsewhere
 		err = r.task.Ledger.write(record{history: r.history, brought: r.brought()})
 	}
+	if r.journal.file != nil {
+		err = errors.Join(err, r.unsynced.commitLogs())
+	}
 	return errors.Join(err, r.journal.end(keep), r.close())
 }
 

@@ -2,8 +2,10 @@ package files
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -139,6 +141,28 @@ func (y *syncer) sync() (failed error) {
 	clear(y.dirty)
 	y.writes = 0
 	return errors.Join(failed, jobs.Wait())
+}
+
+// commitLogs has each btrfs commit its transaction, which unlike a syncfs waits for no file's data. Until then an fsync is
+// only in its log, from which a power cut can bring a file back under its hidden name once the task has removed it.
+func (y *syncer) commitLogs() error {
+	const startSync, waitSync = 0x80089418, 0x40089416 // BTRFS_IOC_START_SYNC and BTRFS_IOC_WAIT_SYNC
+	for _, f := range y.systems {
+		var system unix.Statfs_t
+		if err := unix.Fstatfs(int(f.Fd()), &system); err != nil {
+			return os.NewSyscallError("fstatfs", err)
+		}
+		if uint32(system.Type) != unix.BTRFS_SUPER_MAGIC || system.Flags&unix.ST_RDONLY != 0 {
+			continue
+		}
+		var transaction uint64
+		for _, request := range []uintptr{startSync, waitSync} {
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, f.Fd(), request, uintptr(unsafe.Pointer(&transaction))); errno != 0 {
+				return &fs.PathError{Op: "commit the btrfs of", Path: f.Name(), Err: errno}
+			}
+		}
+	}
+	return nil
 }
 
 // close gives up on what has not been synced.
