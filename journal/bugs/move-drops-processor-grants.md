@@ -11,3 +11,5 @@ Nor does CRIU ask again for the permission to use AMX, or keep the tiles.
 `TestStateIsCarried` (`protection_keys`, `tile_permission`) skips here. Run it and `holds-node-fetches-after-a-move` where `/proc/cpuinfo` has `pku` and `amx_tile`.
 
 **Cost.** Not measured.
+
+**Later,** an independent test ran all of this on such a processor. It held, but for [four cases](move-drops-processor-settings.md).

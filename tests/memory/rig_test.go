@@ -168,6 +168,11 @@ func (c *instance) proc() string { return fmt.Sprintf("/proc/%d/root/proc/", c.s
 
 // processes returns the ids of the program's in there, the first one first.
 func (c *instance) processes() (ids []string) {
+	// Until the supervisor has mounted its own, that /proc is the machine's, and has other tests' programs.
+	first, _ := os.Readlink(c.proc() + "1/ns/pid")
+	if own, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", c.supervisor.Process.Pid)); first != own {
+		return nil
+	}
 	for _, link := range must(filepath.Glob(c.proc() + "[0-9]*/exe")) {
 		if program, _ := os.Readlink(link); filepath.Base(program) != "program" {
 			continue

@@ -46,6 +46,7 @@ type Thread struct {
 	Personality, TimerSlack uint64
 	// MachineCheckPolicy is that of PR_MCE_KILL, or nil for the machine's.
 	MachineCheckPolicy *int
+	Settings
 
 	// Restart names the kernel's function that would carry on the thread's last interrupted wait. The rest is that
 	// function's data, of which only the part for that kind of call has a meaning. It outlasts Restart.
@@ -72,6 +73,7 @@ type Probe struct {
 	iterator *link.Iter
 	reader   peek.Reader
 	ways     map[*member][]peek.Field
+	taskSize uint64
 	landlock int // the word of record.Security that holds the domain, or -1 if the kernel has no Landlock
 }
 
@@ -82,7 +84,7 @@ func NewProbe(network uint32) (*Probe, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Probe{iterator: iterator, ways: b.findMembers()}
+	p := &Probe{iterator: iterator, ways: b.findMembers(), taskSize: uint64(b.Size("task_struct"))}
 	if p.reader, err = peek.NewReader(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -118,7 +120,8 @@ func (p *Probe) Threads() (map[int]Thread, error) {
 			ExitSignal: int(r.Facts[exitSignal]), Unshared: r.differ(directories, firstDirectories) || r.differ(descriptors, firstDescriptors),
 			TrapsCalls: r.Facts[callWork]&dispatches != 0, HasSegments: r.Facts[segments] != 0, ProtectionKeys: uint16(r.Facts[protectionKeys]),
 			Personality: r.Facts[personality], TimerSlack: r.Facts[timerSlack], MachineCheckPolicy: r.machineCheckPolicy(),
-			probe: p, address: r.Address,
+			Settings: r.settings(layout()),
+			probe:    p, address: r.Address,
 		}
 	})
 	return all, err

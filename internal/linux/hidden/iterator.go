@@ -41,6 +41,16 @@ const (
 	callWork
 	segments
 	protectionKeys
+	executeOnlyKey
+	keyRights
+	atomicFlags
+	threadFlags
+	seccompMode
+	portMap
+	portLevel
+	addressMask
+	coreCookie
+	parentCoreCookie
 	factCount
 )
 
@@ -75,6 +85,16 @@ var facts = [factCount][]string{
 	callWork:         {"thread_info.syscall_work"},
 	segments:         {"mm.context.ldt"},
 	protectionKeys:   {"mm.context.pkey_allocation_map"},
+	executeOnlyKey:   {"mm.context.execute_only_pkey"},
+	keyRights:        {"thread.pkru"},
+	atomicFlags:      {"atomic_flags"},
+	threadFlags:      {"thread_info.flags"},
+	seccompMode:      {"seccomp.mode"},
+	portMap:          {"thread.io_bitmap"},
+	portLevel:        {"thread.iopl_emul"},
+	addressMask:      {"mm.context.lam_cr3_mask"},
+	coreCookie:       {"core_cookie"},
+	parentCoreCookie: {"real_parent.core_cookie"},
 }
 
 // A record is what the iterator writes of a thread. The name of its restart function follows, as a line.

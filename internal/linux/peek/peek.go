@@ -110,6 +110,15 @@ func (b *Builder) Read(to int16, from asm.Register, structure string, names ...s
 // Has reports whether a structure has a member.
 func (b *Builder) Has(structure, name string) bool { return b.way(structure, name) != nil }
 
+// Size returns a structure's, or zero if the kernel has no such structure.
+func (b *Builder) Size(structure string) uint32 {
+	var found *btf.Struct
+	if b.kernel == nil || b.kernel.TypeByName(structure, &found) != nil {
+		return 0
+	}
+	return found.Size
+}
+
 // Find returns the way to the first of some members that a structure has.
 func (b *Builder) Find(structure string, names ...string) []Field {
 	for _, name := range names {

@@ -1,14 +1,17 @@
 package trace
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/fnv"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
 // These are arch_prctl's, and XFEATURE_XTILE_DATA.
-const getCPUID, getPermitted, requestPermission, tiles = 0x1011, 0x1022, 0x1023, 18
+const getPermitted, requestPermission, tiles = 0x1022, 0x1023, 18
 
 // MayUseTiles reports whether a process has asked for AMX.
 func MayUseTiles(g Guest) bool {
@@ -23,11 +26,62 @@ func PermitTiles(g Guest) error {
 	return err
 }
 
-func trapsInstructions(g Guest) (bool, error) {
-	var mode int32
-	_, err := g.CallWith(&mode, unix.SYS_PRCTL, unix.PR_GET_TSC, Data)
-	allowed, unasked := g.Call(unix.SYS_ARCH_PRCTL, getCPUID)
-	return mode == unix.PR_TSC_SIGSEGV || allowed == 0, errors.Join(err, unasked)
+// TileData is the XSAVE component of AMX's tiles.
+const TileData = 1 << tiles
+
+// TouchTiles has a stopped thread use AMX's tiles and release them, after which Linux keeps room for them in its signal
+// frames. Its process must have the permission. A processor without AMX kills it, so this is not for a task's only copy.
+func TouchTiles(tid int) error { return run(tid, tileCode()) }
+
+func tileCode() code {
+	// The first palette, with one tile of one row of four bytes.
+	shape := [64]byte{0: 1, 16: 4, 48: 1}
+	c := code{
+		0xc4, 0xe2, 0x78, 0x49, 0x05, 12, 0, 0, 0, // ldtilecfg [the shape]
+		0xc4, 0xe2, 0x7b, 0x49, 0xc0, // tilezero tmm0
+		0xc4, 0xe2, 0x78, 0x49, 0xc0, // tilerelease
+		0xeb, byte(len(shape)), // jmp over the shape
+	}
+	return append(c, shape[:]...)
+}
+
+// run has a stopped thread run some instructions that leave its general registers alone.
+func run(tid int, instructions code) error {
+	return visitWith(tid, instructions, func(g *guest) error {
+		_, err := g.Call(unix.SYS_GETPID)
+		return err
+	})
+}
+
+// VectorSum stands for the registers that a program can see among the Vectors. It is zero for a 32-bit thread, some of
+// whose registers a signal frame converts.
+func (c Context) VectorSum() uint64 {
+	const extendedAt = 576 // after the legacy area and the header, which says only how the rest was saved
+	if c.Regs.Cs != longMode {
+		return 0
+	}
+	all := append(slices.Clip(c.Vectors), make([]byte, max(extendedAt-len(c.Vectors), 0))...)
+	sum := fnv.New64a()
+	for _, part := range [][]byte{
+		all[0:5],    // x87's control, status and tags
+		all[24:28],  // MXCSR
+		all[32:416], // the registers of x87 and SSE
+		bytes.TrimRight(all[extendedAt:], "\x00"),
+	} {
+		_, _ = sum.Write(part) // It never fails.
+	}
+	return sum.Sum64()
+}
+
+// VectorSums returns those of some stopped threads.
+func VectorSums(tids []int) (sums []uint64, err error) {
+	buffer := make([]byte, largestVectors)
+	err = eachStopped(tids, func(d *detour) error {
+		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
+		sums = append(sums, Context{Regs: d.regs, Vectors: buffer[:size]}.VectorSum())
+		return err
+	})
+	return sums, err
 }
 
 // UsesNewRegisters reports whether any that came after the protection keys' are not in their first state.

@@ -76,3 +76,15 @@ func MayUseTiles(Guest) bool { return false }
 
 // UsesNewRegisters knows of none.
 func (Context) UsesNewRegisters() bool { return false }
+
+// TileData is a component that only x86-64 has.
+const TileData = 0
+
+// TouchTiles needs x86-64.
+func TouchTiles(int) error { return ErrUnfit }
+
+// VectorSum is zero, since no registers are saved.
+func (Context) VectorSum() uint64 { return 0 }
+
+// VectorSums needs x86-64.
+func VectorSums([]int) ([]uint64, error) { return nil, ErrUnfit }

@@ -35,8 +35,8 @@ type Saved struct {
 	// Unblocked has its bit, if the program blocks it.
 	Unblocked uint64
 
-	// Arm asks for these, which only the process can tell. The instructions are RDTSC and CPUID.
-	MayUseTiles, TrapsInstructions bool
+	// MayUseTiles is asked for by Arm, since only the process can tell.
+	MayUseTiles bool
 }
 
 // ChooseTripwire takes one of those that SIGCONT discards, so the program never gets it. It leaves zero if all are taken.

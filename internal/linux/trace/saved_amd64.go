@@ -183,9 +183,6 @@ func (s *Saved) Arm(note func(Action) error) error {
 		} else if err := note(old); err != nil {
 			return err
 		}
-		if s.TrapsInstructions, err = trapsInstructions(g); err != nil {
-			return err
-		}
 		s.MayUseTiles = MayUseTiles(g)
 		g.mask &^= s.Unblocked
 		if err := access(unix.PtracePokeData, s.PID, uintptr(s.SpinAt), spinCode[:]); err != nil {

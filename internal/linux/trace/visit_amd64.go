@@ -1,9 +1,9 @@
 package trace
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -24,14 +24,17 @@ type guest struct {
 
 const scratchSize = 4 << 10
 
-func visit(tid int, f func(*guest) error) error {
+func visit(tid int, f func(*guest) error) error { return visitWith(tid, nil, f) }
+
+// visitWith runs some instructions before each call.
+func visitWith(tid int, before code, f func(*guest) error) error {
 	return spare.Thread(func() (err error) {
 		g := new(guest)
 		if g.thread, err = seize(tid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
 			return err
 		} else if g.stop, err = g.thread.Wait(); err != nil {
 			return err
-		} else if err := g.divert(func() []byte { return g.wayBack(callCode[:]) }); err != nil {
+		} else if err := g.divert(func() []byte { return g.wayBack(append(before, callCode[:]...)) }); err != nil {
 			return errors.Join(err, g.thread.Detach(g.stop))
 		}
 		if err = f(g); g.scratch != 0 {
@@ -79,9 +82,7 @@ func (g *guest) Receive(ours int) (theirs uint64, err error) {
 			err = errors.Join(err, failure)
 		}
 	}()
-	process, unopened := unix.PidfdOpen(int(g.thread), 0)
-	end, untaken := unix.PidfdGetfd(process, int(pair[0]), 0)
-	if err := cmp.Or(unopened, untaken, unix.Sendmsg(end, nil, unix.UnixRights(ours), nil, 0), unix.Close(end), unix.Close(process)); err != nil {
+	if err := g.sendFrom(int(pair[0]), ours); err != nil {
 		return 0, err
 	}
 	message := struct {
@@ -94,4 +95,19 @@ func (g *guest) Receive(ours int) (theirs uint64, err error) {
 		return 0, errors.New("the process may not take another descriptor")
 	}
 	return uint64(message.FD), err
+}
+
+// sendFrom sends one of the visitor's descriptors through one of the process's sockets.
+func (g *guest) sendFrom(socket, ours int) error {
+	process, err := unix.PidfdOpen(int(g.thread), 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	defer func() { _ = unix.Close(process) }()
+	end, err := unix.PidfdGetfd(process, socket, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_getfd", err)
+	}
+	defer func() { _ = unix.Close(end) }()
+	return os.NewSyscallError("sendmsg", unix.Sendmsg(end, nil, unix.UnixRights(ours), nil, 0))
 }

@@ -41,6 +41,7 @@ var checks = []check{
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
 	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
 	{at: paused, tree: checkProcessorState},
+	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere"},
 	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere"},
 	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
 	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},

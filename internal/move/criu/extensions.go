@@ -2,9 +2,12 @@ package criu
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"os"
+	"slices"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
@@ -30,6 +33,9 @@ func readKeys(s subject) (k protectionKeys, err error) {
 		return k, nil
 	}
 	all, err := s.mappings()
+	if err != nil {
+		return k, err
+	}
 	for _, m := range all {
 		if last := len(k.Areas) - 1; last >= 0 && k.Areas[last].End == m.Start && k.Areas[last].Protection == m.Protection && k.Areas[last].Key == m.Key {
 			k.Areas[last].End = m.End // since the copies' areas may be cut in different places
@@ -37,11 +43,61 @@ func readKeys(s subject) (k protectionKeys, err error) {
 			k.Areas = append(k.Areas, keyedArea{m.Span, m.Protection, m.Key})
 		}
 	}
-	return k, err
+	return k, k.checkExecuteOnly(s.hidden().ExecuteOnlyKey)
+}
+
+// checkExecuteOnly takes the key that Linux has taken for the process's execute-only memory, or zero. CRIU maps such
+// memory before the copy has any key, so there Linux takes the first for it, and no call can change that afterwards.
+func (k protectionKeys) checkExecuteOnly(key int) error {
+	const first = 1
+	var some, underFirst bool
+	for _, a := range k.Areas {
+		if a.Protection == unix.PROT_EXEC {
+			some, underFirst = true, underFirst || a.Key == first
+		}
+	}
+	if key == 0 && !some || key == first && underFirst {
+		return nil
+	}
+	return errors.New("it has or had execute-only memory, whose protection key a move would change")
+}
+
+// checkOpen takes the rights of the process's first thread, in which CRIU reads all of its memory.
+func (k protectionKeys) checkOpen(rights uint32, executeOnly int) error {
+	const noAccess = 1 // PKEY_DISABLE_ACCESS, the lower of each key's two bits
+	for _, a := range k.Areas {
+		if rights>>(2*a.Key)&noAccess != 0 && a.Key != uint64(executeOnly) {
+			return fmt.Errorf("its first thread has closed protection key %d, so the memory under that key cannot be dumped", a.Key)
+		}
+	}
+	return nil
+}
+
+// checkKeys fails if a running tree's protection keys would stop its move in the freeze.
+func checkKeys(tree Tree) error {
+	view := &hiddenView{tree: tree}
+	return tree.eachProcess(func(pid int, process status) error {
+		s := subject{descriptor: descriptor{pid: pid}, view: view}
+		k, err := readKeys(s)
+		if err == nil {
+			err = k.checkOpen(s.hidden().KeyRights, s.hidden().ExecuteOnlyKey)
+		}
+		if err != nil && !isEnding(pid) {
+			return fmt.Errorf("process %q: %w", process.name, err)
+		}
+		return view.err
+	})
 }
 
 func allocateKeys(s subject, k protectionKeys) error {
-	return trace.VisitKeepingVectors(s.pid, k.allocate)
+	return trace.VisitKeepingVectors(s.pid, func(g trace.Guest) error { return k.without(s.hidden().ExecuteOnlyKey).allocate(g) })
+}
+
+// without leaves out the key that Linux has taken for execute-only memory, which no call may name.
+func (k protectionKeys) without(key int) protectionKeys {
+	k.Allocated &^= 1 << key
+	k.Areas = slices.DeleteFunc(slices.Clone(k.Areas), func(a keyedArea) bool { return a.Key == uint64(key) })
+	return k
 }
 
 // allocate takes all keys up to the highest, since the kernel gives the lowest that is free, and then frees the others.
@@ -76,14 +132,27 @@ func mayUseTiles(s subject) (may bool, err error) {
 
 func permitTiles(s subject, _ bool) error { return trace.Visit(s.pid, trace.PermitTiles) }
 
+// hasUsedTiles reports whether a thread's signal frames have room for AMX's tiles. If the copy's had none, a return from a
+// handler that began at the source would restore only the registers of SSE.
+func hasUsedTiles(s subject) (bool, error) {
+	if !cpu.X86.HasAMXTile {
+		return false, nil
+	}
+	features, err := s.hidden().FrameFeatures()
+	return features&trace.TileData != 0, err
+}
+
+func useTiles(s subject, _ bool) error {
+	if err := permitTiles(s, true); err != nil {
+		return err
+	}
+	return trace.TouchTiles(s.pid)
+}
+
 // checkProcessorState is for a tree that has its brake on.
 func checkProcessorState(tree Tree) error {
 	return tree.eachProcess(func(pid int, _ status) error {
-		saved := tree.brake.noted(pid).Saved
-		if saved.TrapsInstructions {
-			return withRemedy(errors.New("a process has forbidden itself RDTSC or CPUID, which a move would allow"), "stop it and start it elsewhere")
-		}
-		for _, c := range saved.Threads {
+		for _, c := range tree.brake.noted(pid).Saved.Threads {
 			if c.UsesNewRegisters() {
 				return errors.New("a thread is using registers that CRIU does not carry, such as AMX's tiles")
 			}

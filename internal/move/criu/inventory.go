@@ -63,6 +63,8 @@ type trait struct {
 	// read returns nil for the usual value.
 	read func(subject) (json.RawMessage, error)
 	give func(subject, json.RawMessage) error
+	// needless, if it is set, reports whether a copy has what the trait is for, whatever value it reads.
+	needless func(subject) bool
 }
 
 // newTrait takes a read that returns zero for the usual value.
@@ -125,6 +127,7 @@ func (all inventory) impose(tree Tree, ids map[int]int) (err error) {
 			has, err := traits[at].read(s)
 			switch err = cmp.Or(view.err, err); {
 			case err != nil || bytes.Equal(has, f.Value):
+			case traits[at].needless != nil && traits[at].needless(s):
 			case giving:
 				err = traits[at].give(s, f.Value)
 			default:

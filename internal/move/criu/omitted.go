@@ -32,13 +32,14 @@ type omitted struct {
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
 	CgroupFiles []string      `json:"cgroup_files,omitempty"`
 	Databases   databases     `json:"databases,omitzero"`
+	Vectors     []vectorSum   `json:"vectors,omitempty"` // which a target only compares
 
 	late []lateAlarm // at the target
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [13]error
+	var errs [14]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
@@ -53,6 +54,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Peers, errs[10] = readPeers(tree, view)
 	o.Unnamed, errs[11] = readUnnamed(tree)
 	o.Terminals, errs[12] = readTerminals(tree)
+	o.Vectors, errs[13] = readVectorSums(tree, view)
 	o.Stops = tree.brake.stops()
 	return errors.Join(errs[:]...)
 }
@@ -157,6 +159,9 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 		return err
 	}
 	if err := o.Inventory.impose(tree, ids); err != nil {
+		return err
+	}
+	if err := checkVectorSums(&hiddenView{tree: tree}, o.Vectors); err != nil {
 		return err
 	}
 	if len(o.Ghosts)+len(o.Files) > 0 {

@@ -30,7 +30,21 @@ func features() map[string]bool {
 		}
 	}
 	delete(all, "ERMS") // which says only that a copy is fast
+	maps.Copy(all, availableBarriers())
 	return all
+}
+
+// neededFeatures are this machine's, less the barriers to speculation that no thread of some trees has raised.
+func neededFeatures(trees []Tree) ([]byte, error) {
+	raised, err := raisedBarriers(trees)
+	if err != nil {
+		return nil, err
+	}
+	all := features()
+	for _, b := range barriers {
+		all[b.name] = raised[b.name]
+	}
+	return encodeFeatures(all), nil
 }
 
 // A feature travels as a short hash of its name, since a report has little room.
@@ -84,13 +98,17 @@ type processor struct{}
 
 func (processor) Name() string { return "processor" }
 
-func (processor) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
-	report.Needs = encodeFeatures(features())
-	return nil
+func (processor) Assess(_ context.Context, trees []Tree, report *mover.Report) (err error) {
+	report.Needs, err = neededFeatures(trees)
+	return err
 }
 
-func (processor) SendAhead(_ context.Context, _ []Tree, to io.Writer) error {
-	_, err := to.Write(encodeFeatures(features()))
+func (processor) SendAhead(_ context.Context, trees []Tree, to io.Writer) error {
+	needed, err := neededFeatures(trees)
+	if err != nil {
+		return err
+	}
+	_, err = to.Write(needed)
 	return err
 }
 

@@ -84,6 +84,16 @@ func checkNothingHidden(tree Tree) error {
 			return fmt.Errorf("process %q has set PR_SET_MDWE, which a move would lift", process.name)
 		case t.TrapsCalls || t.HasSegments:
 			return fmt.Errorf("process %q traps its own system calls or has an LDT, which cannot be carried", process.name)
+		case t.TrapsInstructions:
+			return fmt.Errorf("process %q has forbidden itself RDTSC or CPUID, which a move would allow", process.name)
+		case t.UsesPorts:
+			return fmt.Errorf("process %q has access to this machine's I/O ports, which cannot be carried", process.name)
+		case t.MasksAddresses:
+			return fmt.Errorf("process %q has turned on tagged addresses, which a move would turn off", process.name)
+		case t.FlushesIO:
+			return fmt.Errorf("process %q has set PR_SET_IO_FLUSHER, which a move would clear", process.name)
+		case t.CoreCookie != 0 && t.CoreCookie != first.ParentCoreCookie:
+			return fmt.Errorf("process %q keeps others off its cores with PR_SCHED_CORE, which a move would lift", process.name)
 		case t.Unshared:
 			return fmt.Errorf("a thread of process %q has its own directory or descriptors, which cannot be carried", process.name)
 		case t.ID != 0 && t.OwnID == process.ownID && t.ID != first.ID && t.ExitSignal != int(unix.SIGCHLD):

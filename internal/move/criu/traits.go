@@ -20,6 +20,8 @@ var threadTraits = []trait{
 		func(s subject, policy *int) error {
 			return s.call(unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, uint64(*policy))
 		}),
+	barriers[0].trait(), barriers[1].trait(), barriers[2].trait(),
+	newTrait("room for AMX's tiles", hasUsedTiles, useTiles),
 }
 
 var processTraits = []trait{
@@ -32,6 +34,11 @@ var processTraits = []trait{
 	newTrait("semaphores to undo", readUndos, setUndos),
 	newTrait("protection keys", readKeys, allocateKeys),
 	newTrait("permission to use AMX", mayUseTiles, permitTiles),
+	newTrait("limit of huge pages to advised areas", func(s subject) (bool, error) { return s.hidden().HugePagesIfAdvised, nil },
+		func(s subject, _ bool) error {
+			const exceptAdvised = 2 // PR_THP_DISABLE_EXCEPT_ADVISED, which CRIU makes a full ban
+			return s.call(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1, exceptAdvised, 0, 0)
+		}),
 }
 
 var descriptorTraits = []trait{

@@ -1,0 +1,56 @@
+package memory
+
+import (
+	"strings"
+	"testing"
+
+	"perch.example/perch/mover"
+)
+
+func newSetter(t *testing.T, habit string) *rig {
+	r := startRig(t, "settings", habit)
+	if r.awaitName("ready", "lost") == "lost" {
+		t.Skip("this machine cannot set that up")
+	}
+	return r
+}
+
+func TestSettingsAreCarried(t *testing.T) {
+	for habit := range strings.FieldsSeq(`forced_bypass bypass_until_exec branches advised_huge_pages key_after_code
+		in_handler in_handler_after_tiles fast_open_listener`) {
+		t.Run(habit, func(t *testing.T) {
+			r := newSetter(t, habit)
+			for _, aborts := range []bool{false, true, false} {
+				if err := r.tryMove(&move{aborts: aborts}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.expectKept()
+		})
+	}
+}
+
+func TestSettingsThatCannotBeCarriedAreFoundBeforeTheFreeze(t *testing.T) {
+	for habit, reason := range map[string]string{
+		"key_before_code":  "execute-only",
+		"closed_key":       "closed protection key",
+		"trapped_clock":    "RDTSC",
+		"trapped_cpuid":    "CPUID",
+		"ports":            "I/O ports",
+		"io_flusher":       "PR_SET_IO_FLUSHER",
+		"own_cores":        "PR_SCHED_CORE",
+		"tagged_addresses": "tagged addresses",
+	} {
+		t.Run(habit, func(t *testing.T) {
+			r := newSetter(t, habit)
+			report, err := mover.Check(t.Context(), r.Mover, task)
+			if err != nil || len(report.Obstacles) != 1 || !strings.Contains(report.Obstacles[0].Reason, reason) {
+				t.Error("the check gave", report.Obstacles, err)
+			}
+			if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), reason) {
+				t.Error("the move gave", err)
+			}
+			r.expectKept()
+		})
+	}
+}

@@ -1,0 +1,139 @@
+// As keeper.c, for what a thread asks of the processor and the kernel. A habit that the machine lacks is "lost" at once.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/io.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define RW (PROT_READ | PROT_WRITE)
+
+static sigset_t moved;
+
+static void name(const char *text) {
+	int fd = open("/proc/self/comm", O_WRONLY);
+	if (write(fd, text, strlen(text)) < 0) abort();
+	close(fd);
+}
+
+static void await_move(void) {
+	name("ready");
+	while (sigwaitinfo(&moved, 0) < 0) {}
+}
+
+static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
+
+static void *call(void *f) { return ((int (*)(void))f)() ? "" : 0; }
+
+static int in_thread(int (*f)(void)) {
+	pthread_t thread;
+	void *result;
+	return !pthread_create(&thread, 0, call, f) && !pthread_join(thread, &result) && result;
+}
+
+static char *page(int protection) {
+	char *at = memset(mmap(0, 4096, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 7, 4096);
+	return mprotect(at, 4096, protection) ? 0 : at;
+}
+
+static int keeps_barrier(int control, int value) {
+	return stays(!prctl(PR_SET_SPECULATION_CTRL, control, value, 0, 0) && prctl(PR_GET_SPECULATION_CTRL, control, 0, 0, 0) == (PR_SPEC_PRCTL | value)) &&
+		prctl(PR_GET_SPECULATION_CTRL, control, 0, 0, 0) == (PR_SPEC_PRCTL | value);
+}
+
+static int forced_bypass(void) { return keeps_barrier(PR_SPEC_STORE_BYPASS, PR_SPEC_FORCE_DISABLE); }
+static int bypass_until_exec(void) { return keeps_barrier(PR_SPEC_STORE_BYPASS, PR_SPEC_DISABLE_NOEXEC); }
+static int branches(void) { return keeps_barrier(PR_SPEC_INDIRECT_BRANCH, PR_SPEC_DISABLE); }
+
+static int advised_huge_pages(void) {
+	enum { EXCEPT_ADVISED = 2 };
+	return stays(!prctl(PR_SET_THP_DISABLE, 1, EXCEPT_ADVISED, 0, 0)) && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == (1 | EXCEPT_ADVISED);
+}
+
+static int key_after_code(void) {
+	char *code = page(PROT_EXEC), *data = page(RW);
+	int key = pkey_alloc(0, PKEY_DISABLE_WRITE);
+	return stays(key > 0 && !pkey_mprotect(data, 4096, RW, key)) && !getcwd(data, 4096) && access(code, F_OK) && errno == EFAULT &&
+		!pkey_mprotect(page(RW), 4096, RW, key) && pkey_alloc(0, 0) == key + 1;
+}
+
+static int key_before_code(void) {
+	int key = pkey_alloc(0, 0);
+	return stays(key > 0 && page(PROT_EXEC)) && !pkey_mprotect(page(RW), 4096, RW, key);
+}
+
+static int closed_key(void) {
+	int key = pkey_alloc(0, PKEY_DISABLE_ACCESS);
+	return stays(key > 0 && !pkey_mprotect(page(RW), 4096, RW, key)) && pkey_get(key) == PKEY_DISABLE_ACCESS;
+}
+
+static void wait_in_handler(int signal) { await_move(); }
+
+// The upper half of a register is in the signal's frame during the move.
+static int in_handler(void) {
+	long before[4] = {1, 2, 3, 4}, after[4], number = SYS_tgkill;
+	if (!__builtin_cpu_supports("avx")) return 0;
+	signal(SIGUSR2, wait_in_handler);
+	asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %0"
+		: "=m"(after), "+a"(number) : "m"(before), "D"(getpid()), "S"(gettid()), "d"(SIGUSR2) : "rcx", "r11", "xmm5", "memory");
+	return !memcmp(before, after, sizeof before);
+}
+
+static int in_handler_after_tiles(void) {
+	enum { REQUEST_PERMISSION = 0x1023, TILES = 18 };
+	static const char shape[64] = {[0] = 1, [16] = 4, [48] = 1};
+	if (syscall(SYS_arch_prctl, REQUEST_PERMISSION, TILES)) return 0;
+	asm volatile("ldtilecfg %0; tilezero %%tmm0; tilerelease" : : "m"(shape));
+	return in_handler();
+}
+
+static int fast_open_listener(void) {
+	struct sockaddr_in at = {AF_INET, htons(7), {htonl(INADDR_LOOPBACK)}};
+	int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), on = 1, reuses = 1;
+	socklen_t size = sizeof on;
+	if (setsockopt(listener, IPPROTO_TCP, TCP_FASTOPEN_CONNECT, &on, size) || bind(listener, (void *)&at, sizeof at) || listen(listener, 5)) return 0;
+	if (connect(client, (void *)&at, sizeof at) || accept(listener, 0, 0) < 0) return 0;
+	await_move();
+	return !getsockopt(listener, IPPROTO_TCP, TCP_FASTOPEN_CONNECT, &on, &size) && on && !getsockopt(listener, SOL_SOCKET, SO_REUSEPORT, &reuses, &size) && !reuses &&
+		!connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&at, sizeof at) && accept(listener, 0, 0) >= 0;
+}
+
+static int trapped_clock(void) { return stays(!prctl(PR_SET_TSC, PR_TSC_SIGSEGV)); }
+static int trapped_cpuid(void) { return stays(!syscall(SYS_arch_prctl, 0x1012 /* ARCH_SET_CPUID */, 0)); }
+static int ports(void) { return stays(!ioperm(0x80, 1, 1)); }
+static int io_flusher(void) { return stays(!prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0)); }
+static int own_cores(void) { return stays(!prctl(PR_SCHED_CORE, PR_SCHED_CORE_CREATE, 0, 0, 0)); }
+static int tagged_addresses(void) { return stays(!syscall(SYS_arch_prctl, 0x4002 /* ARCH_ENABLE_TAGGED_ADDR */, 6)); }
+
+int main(int count, char **words) {
+	sigaddset(&moved, SIGUSR1);
+	sigprocmask(SIG_BLOCK, &moved, 0);
+#define HABIT(f, how) if (!strcmp(words[1], #f)) for (name(how ? "kept" : "lost");;) pause()
+#define OF_PROCESS(f) HABIT(f, f())
+#define OF_THREAD(f) HABIT(f, in_thread(f))
+	OF_THREAD(forced_bypass);
+	OF_THREAD(bypass_until_exec);
+	OF_THREAD(branches);
+	OF_PROCESS(advised_huge_pages);
+	OF_PROCESS(key_after_code);
+	OF_PROCESS(key_before_code);
+	OF_PROCESS(closed_key);
+	OF_THREAD(in_handler);
+	OF_THREAD(in_handler_after_tiles);
+	OF_PROCESS(fast_open_listener);
+	OF_THREAD(trapped_clock);
+	OF_THREAD(trapped_cpuid);
+	OF_THREAD(ports);
+	OF_THREAD(io_flusher);
+	OF_THREAD(own_cores);
+	OF_PROCESS(tagged_addresses);
+	abort();
+}
