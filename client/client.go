@@ -51,13 +51,13 @@ type Config struct {
 // A Client is safe for concurrent use. It connects on first use, and sends nothing but HTTP/2 pings between calls,
 // unless the last one got no answer: then it looks for the leader for a little longer.
 type Client struct {
-	patience   time.Duration
-	leaders    *tracker
-	date       atomic.Pointer[date]
-	term       atomic.Uint64
-	hasTenants atomic.Bool // the cluster version is known to allow them
-	closed     context.Context
-	close      context.CancelFunc
+	patience time.Duration
+	leaders  *tracker
+	date     atomic.Pointer[date]
+	term     atomic.Uint64
+
+	closed context.Context
+	close  context.CancelFunc
 }
 
 // New returns a client, without connecting yet.

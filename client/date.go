@@ -45,9 +45,6 @@ func (c *Client) readDate(ctx context.Context, leader *replica) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if answer.RequestDate == "" {
-		return "", &Error{Outcome: Refused, Reason: WrongState, Detail: "the store runs release 0.3 or earlier; upgrade it first"}
-	}
 	c.date.Store(&date{answer.RequestDate, asked})
 	return answer.RequestDate, nil
 }

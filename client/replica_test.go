@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 )
 
@@ -35,14 +34,5 @@ func TestAnEarlierReleaseIsCalledSoThatItCanSkipNothing(t *testing.T) {
 		if must(c.Move(t.Context(), MoveRequest{ID: 1})); len(f.attempts()) != i+1 {
 			t.Fatalf("after %d moves, the store has been sent %q", i+1, f.attempts())
 		}
-	}
-}
-
-func TestNoWriteGoesToAStoreThatGivesNoDate(t *testing.T) {
-	f := newFakeStore(t)
-	f.date = func() string { return "" } // as release 0.3 answers
-	_, err := f.client(cluster.Scheduler, patient).Move(t.Context(), MoveRequest{ID: 1})
-	if want(t, err, Refused, WrongState); len(f.attempts()) > 0 {
-		t.Fatalf("the store was sent %q", f.attempts())
 	}
 }

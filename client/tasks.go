@@ -139,9 +139,6 @@ func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, err
 		if err != nil {
 			return Created{}, err
 		}
-		if err := k.checkTenant(ctx, g.Tenant); err != nil {
-			return Created{}, err
-		}
 		request.Groups = append(request.Groups, &perchv1.TaskGroup{
 			Kind: g.Kind, Args: g.Args, Count: new(max(count, 1)), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: g.Name, Tenant: string(g.Tenant),
 		})

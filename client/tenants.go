@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/version"
 )
 
 // A Peering is two tenants whose tasks reach each other.
@@ -38,23 +36,6 @@ func (c *Client) SetPeering(ctx context.Context, r PeeringRequest) (PeeringChang
 func (c *Client) ListPeerings(ctx context.Context) (all []Peering, unconfirmedHosts []string, err error) {
 	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListPeerings, new(perchv1.ListPeeringsRequest))
 	return each(answer.GetPeerings(), func(p *perchv1.Peering) Peering { return Peering{tenantFrom(p.A), tenantFrom(p.B)} }), answer.GetUnconfirmedHosts(), err
-}
-
-// checkTenant keeps a tenant from a store of release 0.4, which would ignore it and put the task in the default one.
-func (k *call) checkTenant(ctx context.Context, tenant addr.Tenant) error {
-	c := k.client
-	if tenantFrom(string(tenant)) == addr.DefaultTenant || c.hasTenants.Load() {
-		return nil
-	}
-	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.Status, new(perchv1.StatusRequest))
-	if failure, failed := errors.AsType[*Error](err); failed {
-		return k.fail(failure) // an earlier call may have sent the write
-	}
-	if versionsFrom(answer.GetVersions()).Cluster < version.V5 {
-		return &Error{Outcome: Refused, Reason: WrongState, Detail: "tenants need cluster version 0.5: upgrade every node, and run `perch upgrade finish`"}
-	}
-	c.hasTenants.Store(true)
-	return nil
 }
 
 func tenantFrom(text string) addr.Tenant {

@@ -90,7 +90,7 @@ type Agent struct {
 	keys        *keyfetch.Fetcher
 	keeping     sync.WaitGroup
 	// registeredWith is zero if the agent carries on an earlier incarnation.
-	registeredWith showing
+	registeredWith cluster.Member
 	namespaces     *namespaces       // nil unless they are configured
 	conduits       *conduit.Endpoint // nil if it has only built-in kinds, whose states are small
 	gateway        *gateway          // nil unless it is one

@@ -6,19 +6,11 @@ import (
 	"time"
 
 	"perch.example/perch/client"
-	"perch.example/perch/cluster"
-	"perch.example/perch/internal/version"
 )
 
 // An agent shows its certificate again after firstShowRest, doubling up to lastShowRest. That also spreads a fleet's
 // calls after an upgrade.
 const firstShowRest, lastShowRest = time.Second, 30 * time.Second
-
-// A showing is a certificate that the store has seen, and the cluster version then, which decides what it could record.
-type showing struct {
-	member  cluster.Member
-	version version.Number
-}
 
 // showCertificates keeps the store told of the host's certificate, so that revoking the host ends the right one.
 func (a *Agent) showCertificates(ctx context.Context) {
@@ -30,12 +22,12 @@ func (a *Agent) showCertificates(ctx context.Context) {
 		}
 	})()
 	for shown, rest := a.registeredWith, firstShowRest; ; rest = min(2*rest, lastShowRest) {
-		due := showing{a.cfg.Cluster.Member(), a.core.Version()}
-		if due != shown && (a.showCertificate(ctx) == nil || due.version < version.V6) {
+		due := a.cfg.Cluster.Member()
+		if due != shown && a.showCertificate(ctx) == nil {
 			shown = due
 		}
 		var again <-chan time.Time
-		if due != shown || due.version < version.V6 {
+		if due != shown {
 			again = time.After(rest/2 + rand.N(rest/2))
 		}
 		select {

@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -46,8 +47,11 @@ func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string
 		if err != nil {
 			return fmt.Errorf("register: %w", err)
 		}
+		if err := version.CheckRunning(reg.Version); err != nil {
+			return err
+		}
 		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
-		core.Version, a.registeredWith = reg.Version, showing{member, reg.Version}
+		core.Version, a.registeredWith = reg.Version, member
 		if step := wire.KeyStep(reg.KeyStep); step > a.cfg.Cluster.Grant().Step {
 			_ = a.keys.Fetch(ctx, step) // failing that, the store's first datagram prompts another
 		}

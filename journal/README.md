@@ -14,6 +14,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [drain-scheduler](drain-scheduler.md) | One mechanism for a drain's pace, which says what binds |
 | [zones](zones.md) | Preferring a zone, and losing one |
 | [rolling-upgrades](rolling-upgrades.md) | One cluster version, and upgrades that roll |
+| [older-releases](older-releases.md) | Running beside only the last release, while every release's data opens |
 | [notices](notices.md) | Writing names to all routers, and reading them from one |
 | [relayed-orders](relayed-orders.md) | Reaching a host that the leader cannot |
 | [room-and-cold-moves](room-and-cold-moves.md) | Reserving memory and disk, dry runs, cold moves and deadlines |

@@ -8,7 +8,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -186,7 +185,7 @@ func TestASourceRemembersItsReleaseAfterACensusAndARestart(t *testing.T) {
 	if len(copies) != 1 || copies[0].Stage != census.Released {
 		t.Fatalf("the source has %+v", copies)
 	}
-	r.inject(store, hostA, &wire.Orders{Incarnation: 5, Token: base, Version: version.V5})
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5, Token: base})
 	r.order(hostA, wire.Order{Op: wire.OpDrop, Task: addr.Mapping{ID: mover.ID, Locator: hostB, Version: rebased, Epoch: 1}})
 	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
 	r.restart(hostA, j)

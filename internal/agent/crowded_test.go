@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -15,7 +14,7 @@ func TestACrowdedHostSavesOnlyWhatHasChanged(t *testing.T) {
 	task := func(i int) addr.Mapping {
 		return addr.Mapping{ID: addr.ID(1000 + i), Locator: hostA, Version: 9, Epoch: 1}
 	}
-	r.inject(store, hostA, &wire.Orders{Incarnation: 5, Version: version.V5})
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5})
 	for i := range tasks {
 		r.order(hostA, wire.Order{Op: wire.OpStart, Task: task(i)})
 	}

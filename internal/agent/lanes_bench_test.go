@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/testkit/testnet"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -76,7 +77,7 @@ func startPassers(socket *loop.Loop, at addr.Locator) (passed func() uint64) {
 		lanes = append(lanes, lane)
 	}
 	socket.Start(a, lanes...)
-	orders := wire.Orders{Incarnation: 1, First: 1}
+	orders := wire.Orders{Incarnation: 1, First: 1, Version: version.Latest}
 	for id := addr.ID(1); id <= laneTasks; id++ {
 		orders.Orders = append(orders.Orders, wire.Order{Op: wire.OpStart, Task: addr.Mapping{ID: id, Locator: at, Version: 1, Epoch: 1}})
 	}

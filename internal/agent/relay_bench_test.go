@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/harness/relay"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -30,7 +31,7 @@ func BenchmarkRelay(b *testing.B) {
 			b.Cleanup(func() { _ = socket.Close() })
 			a := agent.New(time.Now(), agent.Config{Self: at, Incarnation: 1, Sender: socket, Runtime: runtime, Rand: rand.New(rand.NewPCG(1, 1))})
 			socket.Start(a)
-			orders := wire.Orders{Incarnation: 1, First: 1}
+			orders := wire.Orders{Incarnation: 1, First: 1, Version: version.Latest}
 			for id := addr.ID(1); id <= tasks; id++ {
 				orders.Orders = append(orders.Orders, wire.Order{Op: wire.OpStart, Task: addr.Mapping{ID: id, Locator: at, Version: 1, Epoch: 1}})
 			}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -167,18 +166,6 @@ func TestNothingIsKeptForEverForADeadPeer(t *testing.T) {
 	}
 	if s := c.Stats(); s.Awaited+s.Kept != 0 {
 		t.Errorf("%d packets are still kept", s.Awaited+s.Kept)
-	}
-}
-
-func TestNoPacketIsRegisteredUntilTheClusterVersionAllows(t *testing.T) {
-	r := newRigAt(t, version.V4)
-	r.watch(func(_, _ addr.Locator, m *wire.Data) bool { return m.Registered || m.Receipt.Bits != 0 }) // as 0.4 does
-	r.say(segment("request"))
-	r.run(time.Millisecond)
-	r.reply(message("reply"))
-	r.run(time.Millisecond)
-	if r.heard(mover, "request") != 1 || r.heard(peer, "reply") != 1 {
-		t.Error("release 0.4 could not have read the packets")
 	}
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -142,8 +143,8 @@ func (h link) Send(to addr.Locator, m wire.Message) {
 }
 
 func (r *rig) inject(from, to addr.Locator, m wire.Message) {
-	if orders, ok := m.(*wire.Orders); ok && orders.Token == 0 { // the rig's store is the present one
-		orders.Token = 1 << 60
+	if orders, ok := m.(*wire.Orders); ok { // by default, the rig's store is the present one, and raises no version
+		orders.Token, orders.Version = cmp.Or(orders.Token, 1<<60), cmp.Or(orders.Version, version.Oldest)
 	}
 	if h := r.hosts[to]; h != nil {
 		h.Receive(r.now, from, m)

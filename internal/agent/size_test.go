@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -60,14 +59,6 @@ func TestWhatOneHostTakesSaysNothingOfTheNext(t *testing.T) {
 	r.hosts[hostC].Learn(r.now, moved())
 	if got := r.hosts[hostC].guests[peer.ID].port.RoomTo(r.now, mover.ID, 0); got != wire.MaxPayload {
 		t.Errorf("the task's next host is sent payloads of %d bytes", got)
-	}
-}
-
-func TestNoPacketIsLongUntilTheClusterVersionAllows(t *testing.T) {
-	r := newRigAt(t, version.V4)
-	r.mtu = 9000
-	if got := r.sendBulk(time.Second); got != wire.LeastMTU {
-		t.Errorf("packets need an MTU of %d", got)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -38,7 +37,7 @@ func (b *backing) extend(until time.Time) {
 // back takes the revision of a replica, or of a router that is a witness.
 func (c *Core) back(now time.Time, p *peer, revision addr.Revision, echo wire.Process, lasts time.Duration) {
 	// A word that does not echo this process may be a replay from before a handover, so it must not make a witness.
-	if unheard := echo == 0 && (c.trust.witness || c.noNotices); echo != c.process && !unheard {
+	if unheard := echo == 0 && c.trust.witness; echo != c.process && !unheard {
 		return
 	}
 	b, applied := &p.backing, c.state.Revision()
@@ -87,10 +86,10 @@ func (c *Core) reviewNames(now time.Time, mode Mode) {
 	// A leader alone may have been deposed. While catching up, the router may lack a notice that its last process had.
 	majority := 2*replicas > members
 	joins := (majority || byWitness) && mode != CatchingUp
-	witness := (c.trust.witness || joins) && c.awaited(c.self) && !c.noNotices
-	// Any other router may have missed a whole handover. Under release 0.4 there are no witnesses.
-	current := (leader || majority) && (witness || c.noNotices)
-	sponsored := replicas > 0 || now.Before(c.sponsor.until) || c.state.Version() < version.V5
+	witness := (c.trust.witness || joins) && c.awaited(c.self)
+	// Any other router may have missed a whole handover.
+	current := (leader || majority) && witness
+	sponsored := replicas > 0 || now.Before(c.sponsor.until)
 	if t := (trust{witness: witness, current: current, led: led, sponsored: sponsored}); t != c.trust {
 		c.setTrust(t)
 	}

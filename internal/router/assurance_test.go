@@ -78,15 +78,6 @@ func TestAWitnessThatKnowsNoNoticesVouchesForNobody(t *testing.T) {
 	}
 }
 
-func TestALeaderThatGivesNoNoticesHasNoWitness(t *testing.T) {
-	w := namedWorld(t, r0, r1)
-	c := w.routers[r0]
-	w.flying, c.state = nil, withoutVersion(c.state)
-	c.Receive(w.now, w.leader, &wire.StoreStatus{Applied: c.Revision(), Leader: true})
-	w.isolate(r0)
-	w.expectNames(false, r0)
-}
-
 func TestNamesOutlastARevisionThatWentDownWithTheStore(t *testing.T) {
 	w := namedWorld(t, r0, r1)
 	w.loseFeed = func(from, _ addr.Locator) bool { return from < r0 }

@@ -7,7 +7,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -93,9 +92,7 @@ func (c *Core) hearStore(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	c.hearMembers(from, m)
 	if p := c.peers.find(from); p != nil && p.replica {
 		p.leader = m.Leader
-		if c.raiseVersion(m.Version); m.Leader {
-			c.noNotices = m.Version == 0 && c.state.Version() < version.V5
-		}
+		c.raiseVersion(m.Version)
 		c.hear(now, p, m.Applied, true)
 		c.back(now, p, m.Applied, m.Echo, backFor)
 	}

@@ -10,7 +10,6 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/store/dryrun"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -30,11 +29,9 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 	}
 	res := new(perchv1.CheckDrainResponse)
 	var preview *state.Preview
-	refusal := state.NeedsVersion(version.V5) // an earlier host would not answer
+	var refusal state.Outcome
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
-		if m.Version() >= version.V5 {
-			preview, refusal = m.Preview(cmd)
-		}
+		preview, refusal = m.Preview(cmd)
 		if !s.core.MayMove(now) {
 			res.Obstacles = append(res.Obstacles, "no router serves; start one")
 		}

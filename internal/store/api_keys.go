@@ -20,7 +20,6 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 )
 
 const defaultTokenLife, maxTokenLife = time.Hour, 30 * 24 * time.Hour
@@ -91,7 +90,8 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	case member.Name != op.Name:
 		return nil, invalid(fmt.Errorf("the token is for %q", member.Name))
 	default:
-		if op.Invited = member.Stamp; (call.Msg.ReplacesShared || len(agents) > 0) && s.clusterVersion() >= version.V6 {
+		op.Invited = member.Stamp
+		if call.Msg.ReplacesShared || len(agents) > 0 {
 			op.From, _ = addr.ParseLocator(call.Peer().Addr) // likewise
 			op.Machine = machineHash(call.Msg.Machine)
 		}
@@ -106,7 +106,7 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	o, err := s.submitOnce(ctx, 0, op, func(m *state.Machine, _ state.Outcome) {
 		res.HostNameTaken = call.Msg.HostName != op.Name && m.Reserved(call.Msg.HostName)
 	})
-	if err == nil && o.Status == state.Committed && op.Invited == 0 && len(agents) > 1 && s.clusterVersion() >= version.V6 {
+	if err == nil && o.Status == state.Committed && op.Invited == 0 && len(agents) > 1 {
 		_, err = s.submitOnce(ctx, 0, &state.EndShared{At: op.From, Changed: agents}, nil) // after a refusal, each agent shows its certificate
 	}
 	if res.Result = result(o); err == nil && o.Status == state.Committed {
@@ -121,15 +121,15 @@ func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.R
 	if err != nil {
 		return nil, err
 	}
-	op := &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Now: stampNow(), Repeatable: s.clusterVersion() >= version.V6}
+	op := &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Now: stampNow(), Repeatable: true}
 	if refusal == nil {
 		op.Seed = issuer.Sum()
 	}
-	// An earlier version takes a repeat for another request with the same id. So it gets an id that no other request can have.
+	// The log may remember this request from before cluster version 0.6, under another id and as not repeatable.
 	if id, _, _ := rpc.CutDate(call.Msg.RequestId); id != "" {
 		early := fmt.Sprintf("%x", state.KeyOf(fmt.Sprintf("%q %q %v", id, op.Name, op.Force)))
 		err := s.inspect(ctx, func(time.Time) error {
-			if _, remembered := s.core.Machine.Outcome(state.KeyOf(early)); remembered { // the version may have risen since
+			if _, remembered := s.core.Machine.Outcome(state.KeyOf(early)); remembered {
 				op.Repeatable = false
 			}
 			return nil

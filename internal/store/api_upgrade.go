@@ -41,9 +41,6 @@ func (s service) FinishUpgrade(ctx context.Context, call *connect.Request[perchv
 		o, err = s.submitOnce(ctx, call.Msg.Term, &state.RaiseVersion{To: version.Number(to)}, func(m *state.Machine, _ state.Outcome) {
 			versions.Cluster = uint32(m.Version())
 		})
-		if err == nil && versions.Cluster >= uint32(version.V6) {
-			s.recordShownEarly(ctx)
-		}
 	}
 	return respond(&perchv1.FinishUpgradeResponse{Result: result(o), Versions: versions}, err)
 }

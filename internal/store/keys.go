@@ -17,7 +17,6 @@ import (
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/store/rollout"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -185,8 +184,7 @@ func (s service) heedOvertaken(ctx context.Context, receipt []byte) error {
 	var lost bool
 	err := s.inspect(ctx, func(time.Time) error {
 		m := s.core.Machine
-		loggable := m.Version() >= version.V6 && !s.core.Replica.HasEarlierBuild()
-		lost = loggable && m.Timeline() != 0 && op.Step <= m.Keys().Step && len(m.Forgotten(op.Recent)) > 0
+		lost = m.Timeline() != 0 && op.Step <= m.Keys().Step && len(m.Forgotten(op.Recent)) > 0
 		return nil
 	})
 	if err != nil || !lost {

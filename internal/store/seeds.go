@@ -14,7 +14,6 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 )
 
 const (
@@ -38,9 +37,6 @@ func (s service) sharedIssuer(ctx context.Context) (cluster.Issuer, *state.Outco
 	issuer, refusal, err := s.issuer()
 	if refusal != nil || err != nil {
 		return issuer, refusal, err
-	}
-	if s.clusterVersion() < version.V5 {
-		return issuer, new(state.NeedsVersion(version.V5)), nil
 	}
 	var members []addr.Locator
 	if err := s.inspect(ctx, func(time.Time) error { members = s.members(); return nil }); err != nil {
@@ -99,12 +95,9 @@ func (s service) hasSeed(ctx context.Context, at addr.Locator, sum uint64) (bool
 	defer conn.Close()
 	ask := connect.NewClient[wrapperspb.UInt64Value, wrapperspb.BoolValue](conn, conn.URL()+seedPath, rpc.ClientOptions())
 	answer, err := ask.CallUnary(ctx, connect.NewRequest(wrapperspb.UInt64(sum)))
-	if connect.CodeOf(err) == connect.CodeUnimplemented && s.clusterVersion() < version.V6 {
-		return true, nil // a replica of 0.5 cannot say, and would itself revoke without asking
-	}
 	return err == nil && answer.Msg.Value, err
 }
 
-func (s service) dialReplica(at addr.Locator) (*rpc.Client, error) {
+func (s *Store) dialReplica(at addr.Locator) (*rpc.Client, error) {
 	return rpc.NewClient(rpc.ClientConfig{Cluster: s.cfg.Cluster, As: cluster.Replica, To: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Server: at})
 }

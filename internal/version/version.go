@@ -4,6 +4,7 @@
 package version
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 )
@@ -19,11 +20,13 @@ const (
 	V5 Number = 5
 	// V6 writes log edition 4 and snapshot 6.
 	V6 Number = 6
+	// V7 writes log edition 5 and snapshot 7.
+	V7 Number = 7
 
-	// Oldest is the earliest release that this build runs beside.
-	Oldest = V4
+	// Oldest is the earliest release that this build runs beside. Earlier releases' data opens, and rises to it.
+	Oldest = V6
 	// Latest is this build's release.
-	Latest = V6
+	Latest = V7
 )
 
 // String returns the release's name, such as "0.5".
@@ -41,3 +44,12 @@ func Parse(name string) (n Number, ok bool) {
 
 // Reported returns the release that a node's word stands for, since 0.4 sends none.
 func Reported(n Number) Number { return max(n, V4) }
+
+// CheckRunning returns an error if a cluster is running at a version that this build cannot take part in.
+func CheckRunning(cluster Number) error {
+	if Reported(cluster) >= Oldest {
+		return nil
+	}
+	return fmt.Errorf("the cluster is running at version %v, and release %v needs %v; upgrade every node to %[3]v, "+
+		"and run its `perch upgrade finish` first", Reported(cluster), Latest, Oldest)
+}

@@ -111,10 +111,8 @@ func (s *site) finishUpgrade() {
 	s.eventually("the upgrade is finished", func() bool { return s.try("", "upgrade", "finish", patient).code == 0 })
 }
 
-func TestUpgradeRollsFrom04(t *testing.T) { rollFrom(t, "0.4") }
-func TestUpgradeRollsFrom05(t *testing.T) { rollFrom(t, "0.5") }
-
-func rollFrom(t *testing.T, release string) {
+func TestUpgradeRollsFromTheLastRelease(t *testing.T) {
+	const release = "0.6"
 	old := binary.Release(t, release)
 	r := upOn(t, old)
 	if _, err := r.api.FinishUpgrade(r.ctx); client.ReasonOf(err) != client.WrongState {

@@ -14,13 +14,13 @@ import (
 	"perch.example/perch/tests/internal/buglist"
 )
 
-var update = flag.Bool("update", false, "rewrite the known issues of README.md from open.yaml")
+var update = flag.Bool("update", false, "rewrite the known issues of README.md and docs/known-issues.md from open.yaml")
 
 const root = "../.."
 
 type kind struct{ name, heading string }
 
-// kinds are in the README's order, worst first.
+// kinds are worst first.
 var kinds = []kind{
 	{"lost data", "Lost data"},
 	{"wrong answer", "Wrong answers"},
@@ -90,32 +90,52 @@ func TestEachOpenBugIsDescribedAndHasATest(t *testing.T) {
 	}
 }
 
-func knownIssues(bugs []buglist.Bug) string {
-	var s strings.Builder
-	s.WriteString("\nThese bugs are open, worst first. Each breaks a promise above or in the manual, and [has a test](tests/known/open.yaml) that is expected to fail.\n")
-	for _, k := range kinds {
-		var lines string
-		for _, b := range bugs {
-			if b.Kind == k.name {
-				lines += "- " + strings.Join(strings.Fields(b.Text), " ") + "\n"
-			}
-		}
-		if lines != "" {
-			fmt.Fprintf(&s, "\n### %s\n\n%s", k.heading, lines)
+func bullets(bugs []buglist.Bug, kind string) string {
+	var lines strings.Builder
+	for _, b := range bugs {
+		if b.Kind == kind {
+			lines.WriteString("- " + strings.Join(strings.Fields(b.Text), " ") + "\n")
 		}
 	}
-	return s.String()
+	return lines.String()
 }
 
-func TestTheReadmeEndsWithExactlyTheOpenBugs(t *testing.T) {
-	const heading = "\n## Known issues\n"
-	path, want := filepath.Join(root, "README.md"), knownIssues(openBugs(t))
+// readmeSection has the bugs that lose data, which no reader should have to look for.
+func readmeSection(bugs []buglist.Bug) string {
+	return "\nThese open bugs can lose data. [Known issues](docs/known-issues.md) has all the others.\n\n" + bullets(bugs, kinds[0].name)
+}
+
+func knownIssuesPage(bugs []buglist.Bug) string {
+	var page strings.Builder
+	page.WriteString("\nThese bugs are open, worst first. Each breaks a promise of the manual, and [has a test](testing.md#fault-scripts-and-open-bugs) that is expected to fail.\n")
+	for _, k := range kinds {
+		if lines := bullets(bugs, k.name); lines != "" {
+			fmt.Fprintf(&page, "\n## %s\n\n%s", k.heading, lines)
+		}
+	}
+	return strings.ReplaceAll(page.String(), "](docs/", "](") // the list's links are relative to the README
+}
+
+// endsWith checks all that follows a heading in a file.
+func endsWith(t *testing.T, file, heading, want string) {
+	path := filepath.Join(root, file)
 	before, got, _ := strings.Cut(read(t, path), heading)
 	if *update {
 		if err := os.WriteFile(path, []byte(before+heading+want), 0o644); err != nil {
 			t.Fatal(err)
 		}
-	} else if diff := cmp.Diff(want, got); diff != "" {
-		t.Errorf("the README differs from open.yaml; run `go test ./tests/known -update` (-want +got):\n%s", diff)
+		return
 	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Errorf("%s differs from open.yaml; run `go test ./tests/known -update` (-want +got):\n%s", file, diff)
+	}
+}
+
+func TestTheReadmeEndsWithExactlyTheLossesOfData(t *testing.T) {
+	endsWith(t, "README.md", "\n## Known issues\n", readmeSection(openBugs(t)))
+}
+
+func TestTheKnownIssuesAreExactlyTheOpenBugs(t *testing.T) {
+	page := strings.ReplaceAll(knownIssuesPage(openBugs(t)), "](journal/", "](../journal/")
+	endsWith(t, "docs/known-issues.md", "# Known issues\n", page)
 }

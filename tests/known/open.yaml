@@ -1,5 +1,5 @@
 # The bugs that are still open, worst first within each kind. A bug leaves this list when its fix is merged.
-# After a change, `go test ./tests/known -update` rewrites the known issues of README.md, so links are relative to that.
+# After a change, `go test ./tests/known -update` rewrites README.md and docs/known-issues.md. Links are relative to the README.
 #
 #   - name: plain-words
 #     kind: lost data                  # or: wrong answer, crash or hang, hole, other promise
@@ -16,8 +16,7 @@ bugs:
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
-      If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays), or a lagging replica that last ran 0.5. Reboot a reverted machine before it reaches the network.
-    scripts: [reverted-replica-meets-one-that-is-being-upgraded]
+      If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
   - name: processor-state-may-not-move
@@ -46,14 +45,6 @@ bugs:
     text: >-
       A host that joined after the backup is silent during a restore, and a clone takes its name and gets a task. The original's programs are stopped when it returns. Stop clones before `perch store reopen --leave-silent`.
     scripts: [clone-with-a-task-displaces-a-host-that-the-backup-lacks]
-  - name: first-move-from-0-5-has-some-of-its-losses
-    kind: lost data
-    text: >-
-      The first move of a program that 0.5 started keeps some of that release's faults. A cold one loses the task if the target lacks its settings in `/etc`, and aborts if its stop saves over 8 MiB in a new directory.
-      Any can take another's file whose name the program once used, and drops `__pycache__`, an empty sticky directory in `/run` and some reserved room. A move back can overwrite a host's file that it only read.
-      A live one can lose unmapped shared memory, hang at an exec, or kill the program if CRIU is killed. A JVM can no longer kill its child, and two on one host keep each other from moving.
-      Towards a host of 0.5, a database that is opened during the move can lose commits. Start such a program again with 0.6.
-    scripts: [program-of-0-5-moves-cold-without-its-settings, program-of-0-5-takes-anothers-file, program-of-0-5-overwrites-a-file-that-it-only-read, program-of-0-5-drops-pycache, program-of-0-5-frees-reserved-room, program-of-0-5-fills-a-hole, program-of-0-5-fails-on-what-it-saves-at-the-stop, program-of-0-5-drops-a-sticky-directory-in-run, program-of-0-5-loses-unmapped-shared-memory, program-of-0-5-hangs-at-an-exec, program-of-0-5-dies-with-a-killed-dump, jvm-of-0-5-cannot-kill-its-child, jvm-of-0-5-is-pinned-by-a-second]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -103,31 +94,16 @@ bugs:
     scripts: [move-renames-a-unix-connection]
     tests:
       - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
-  - name: move-to-a-host-of-0-5-drops-small-state
-    kind: wrong answer
-    text: >-
-      In mid-upgrade, a move to a host of 0.5 still drops small state, such as a core dump filter, `chattr` flags and address labels. Drain to upgraded hosts.
-    scripts: [move-to-a-host-of-0-5-drops-small-state]
   - name: move-gives-a-port-to-a-first-ipv4-socket
     kind: wrong answer
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
-  - name: move-from-0-5-drops-a-workers-lock
-    kind: wrong answer
-    text: >-
-      A live move from a host that still runs 0.5 drops an fcntl lock that a forked process took through an inherited descriptor, so another can take it. Move such a task cold.
-    scripts: [move-from-0-5-drops-a-workers-lock]
   - name: dry-run-counts-one-disk-as-two
     kind: wrong answer
     text: >-
       If tasks have their files on two disks of a source, and the target has only one, a dry run can pass though they do not all fit. The move that does not fit is refused before its freeze. Compare the sum of the DISK column with the target's room.
     scripts: [dry-run-counts-one-disk-as-two]
-  - name: drain-in-mid-upgrade-moves-no-program
-    kind: crash or hang
-    text: >-
-      No program moves by CRIU between a host of 0.4 and a later one, so such a drain waits. Cancel it, and upgrade the agent. After going back to 0.4, a program that a later release started cannot move until it is started again.
-    scripts: [drain-in-mid-upgrade-moves-no-program, going-back-orphans-a-moved-program]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -151,12 +127,6 @@ bugs:
       A store that is restored from before a revocation admits that machine until a node with the new key calls it. Restore a router's continuous backup, or give the routers the new `cluster.yaml` first.
     tests:
       - {package: internal/store/state, name: TestARestoredStoreAdmitsNoRevokedMachineBeforeAnyReceipt}
-  - name: revocation-misses-a-certificate-from-before-the-finish
-    kind: hole
-    text: >-
-      The store may learn of a certificate that a running host took under 0.5 only 30 s after `perch upgrade finish`, or later if that host is cut off. Revoking the host before then leaves a certificate with another name working. Revoke both names.
-    tests:
-      - {package: internal/store/state, name: TestARevocationNeedsNoWordOfACertificateFromBeforeTheFinish}
   - name: stopped-agent-keeps-the-shared-certificate
     kind: hole
     text: >-
@@ -182,7 +152,7 @@ bugs:
     kind: hole
     text: >-
       After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
-    scripts: [restore-readmits-a-revoked-machine-that-rejoined, restore-in-mid-upgrade-readmits-a-revoked-machine]
+    scripts: [restore-readmits-a-revoked-machine-that-rejoined]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -214,11 +184,6 @@ bugs:
       Under cgroup v2, seven threads of Perch's count against a moved Podman container's `--pids-limit`. Raise the limit by that many.
     tests:
       - {package: internal/runtime/wrapper, name: TestAStandInStaysOutOfTheLimitOnProcesses}
-  - name: restore-in-mid-upgrade-strands-hosts
-    kind: other promise
-    text: >-
-      A host of 0.4 cannot follow a store that 0.5 has restored. Its tasks take no new stream, and cannot be drained. If you lose the store in mid-upgrade, [go back](docs/upgrades.md#going-back) first.
-    scripts: [restore-in-mid-upgrade-strands-hosts]
   - name: overload-feeds-itself
     kind: other promise
     text: >-
@@ -292,11 +257,6 @@ bugs:
     text: >-
       A Go task moves with an unread message, reads it, and its host dies before the move's other host hears that it runs. `restart --from-checkpoint` then delivers that message again. Make such messages safe to repeat, or restart afresh.
     scripts: [checkpoint-delivers-a-message-again]
-  - name: going-back-in-a-cold-abort-hides-a-containers-files
-    kind: other promise
-    text: >-
-      An agent dies during a containerd container's cold move, or exits while that is stopping, restarting or being deleted, and goes back to 0.5. The task is lost, and the container cannot start. Its files are kept, and return when the agent is upgraded. Let cold moves end before going back.
-    scripts: [going-back-in-a-cold-abort-hides-a-containers-files]
   - name: podman-late-dependant-keeps-the-sources-copy
     kind: other promise
     text: >-
@@ -314,8 +274,6 @@ bugs:
     scripts:
       - cold-move-empties-a-containers-tmpfs
       - aborted-cold-move-empties-a-tmpfs
-      - cold-move-to-a-host-of-0-5-empties-a-tmpfs
-      - cold-move-to-0-5-drops-what-the-stop-saves
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
   - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
@@ -347,18 +305,13 @@ bugs:
   - name: journal-of-a-volume-fills-the-first-disk
     kind: other promise
     text: >-
-      A volume's move needs about 1 KiB for each file in the target's `task-data-dir`, even if the volume goes to another disk. Without that room it is refused, as a dry run foretells, though 0.5 moved it. Make room there.
+      A volume's move needs about 1 KiB for each file in the target's `task-data-dir`, even if the volume goes to another disk. Without that room it is refused, as a dry run foretells. Make room there.
     scripts: [journal-of-a-volume-fills-the-first-disk]
   - name: restore-keeps-a-drained-host-from-a-new-address
     kind: other promise
     text: >-
       A drained machine that is down during a restore, and boots at a new IP address, is refused. Run `perch host off` for it.
     scripts: [restore-keeps-a-drained-host-from-a-new-address]
-  - name: upgrade-makes-an-agent-without-root-another-machine
-    kind: other promise
-    text: >-
-      A gateway or Go program without root is upgraded before the store. If it later crashes, it is refused on a new port until `perch host off`. Upgrade the store first.
-    scripts: [upgrade-makes-an-agent-without-root-another-machine]
   - name: exec-leaves-a-detached-job
     kind: other promise
     text: >-
@@ -374,16 +327,6 @@ bugs:
     text: >-
       After a live move, the file of a bound Unix socket has the time of the move as its modification time.
     scripts: [move-changes-the-time-of-a-listeners-file]
-  - name: watcher-of-0-5-no-longer-moves-cold
-    kind: other promise
-    text: >-
-      A program that 0.5 started, and that watches its files for reads, cannot move even cold, so a drain waits for it. Start it again with 0.6.
-    scripts: [watcher-of-0-5-no-longer-moves-cold]
-  - name: dry-run-misses-a-database-that-0-5-has-split
-    kind: other promise
-    text: >-
-      If 0.5 moved a program with an open SQLite database, and it has since opened a second connection, a dry run calls it live, but each live move freezes it and aborts. Move it cold.
-    scripts: [dry-run-misses-a-database-that-0-5-has-split]
   - name: exec-doubles-an-interrupt
     kind: other promise
     text: >-

@@ -9,20 +9,28 @@ import (
 	"perch.example/perch/tests/internal/binary"
 )
 
-func TestUpgradeFrom03KeepsNamespacesAndConnections(t *testing.T) {
-	upgradeNamespaces(t, "0.3", func(s *site) [][]*local.Node {
-		for _, n := range s.Replicas {
-			n.Command = append(n.Command, "--adopt-data")
-		}
-		return [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)}
-	})
+// The programs run under the earlier release's `perch run` throughout.
+func TestUpgradeKeepsNamespacesAndConnections(t *testing.T) {
+	upgradeNamespaces(t, "0.6", func(s *site) [][]*local.Node { return slices.Collect(slices.Chunk(s.Nodes(), 1)) })
 }
 
-func TestUpgradeFrom04KeepsNamespacesAndConnections(t *testing.T) {
-	upgradeNamespaces(t, "0.4", func(s *site) [][]*local.Node { return slices.Collect(slices.Chunk(s.Nodes(), 1)) })
+// An earlier release does not roll, so each tier is stopped whole. Its agents' saved state must still open.
+func TestUpgradeOpensTheNamespacesOfEveryRelease(t *testing.T) {
+	for _, release := range []string{"0.3", "0.4", "0.5"} {
+		t.Run(release, func(t *testing.T) {
+			upgradeNamespaces(t, release, func(s *site) [][]*local.Node {
+				for _, n := range s.Replicas {
+					if release == "0.3" {
+						n.Command = append(n.Command, "--adopt-data")
+					}
+				}
+				return [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)}
+			})
+		})
+	}
 }
 
-// upgradeNamespaces restarts each step's nodes together. The programs run under the earlier release's `perch run` throughout.
+// upgradeNamespaces restarts each step's nodes together.
 func upgradeNamespaces(t *testing.T, release string, steps func(*site) [][]*local.Node) {
 	earlier, current := binary.Release(t, release), binary.Path
 	need(t)

@@ -9,7 +9,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -69,15 +68,13 @@ func (k *Keeper) takeCount(base uint64) *count {
 	h := census.Host{Name: k.cfg.Name, Rack: k.cfg.Rack, Kinds: k.cfg.Kinds, Incarnation: k.cfg.Incarnation}
 	h.Revision = addr.Revision(k.cfg.Incarnation)
 	h.Merge(k.cfg.Path.Highest())
-	if k.Version() >= version.V5 {
-		h.Releases, h.Peerings = k.reporter.releases, k.peerings
-		h.Merge(census.Highest{Revision: k.peerings.Version})
-		if k.cfg.Member != nil {
-			h.Member, h.Stamp = k.cfg.Member()
-		}
+	h.Releases, h.Peerings = k.reporter.releases, k.peerings
+	h.Merge(census.Highest{Revision: k.peerings.Version})
+	if k.cfg.Member != nil {
+		h.Member, h.Stamp = k.cfg.Member()
 	}
 	var dialers []addr.ID
-	if k.Version() >= version.V6 && k.cfg.Dialers != nil {
+	if k.cfg.Dialers != nil {
 		dialers = k.cfg.Dialers()
 	}
 	epochs := make(map[addr.ID]uint32, len(k.tasks))

@@ -9,7 +9,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
-	"perch.example/perch/internal/version"
 )
 
 // A host saves at each step of each move. With many tasks it therefore saves only those that have changed since its last
@@ -44,7 +43,7 @@ func (k *Keeper) noteMoving() {
 
 func (k *Keeper) restartChanges() {
 	k.saved.changed = nil
-	if len(k.tasks) > fewTasks && k.Version() >= version.V5 {
+	if len(k.tasks) > fewTasks {
 		k.saved.changed = changes{}
 		k.noteMoving()
 	}

@@ -37,7 +37,7 @@ type checkpoint struct {
 
 func (k *Keeper) canSetAside(t *task) bool {
 	guest, ok := t.guest.(Revivable)
-	return ok && k.Version() >= version.V5 && guest.Whole()
+	return ok && guest.Whole()
 }
 
 // setAside takes a move's copy from its task and makes it a checkpoint, if it can be one.

@@ -99,7 +99,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, tasks: map[addr.ID]*task{}, saved: saved{floor: cfg.Floor, due: true}}
 	k.lateness.Above, k.turns.overrun.turns = starvedAbove, firstOverrunTurns
-	k.version.Store(uint32(version.Reported(cfg.Version)))
+	k.version.Store(uint32(max(cfg.Version, version.Oldest)))
 	k.reporter.retry.Fire = k.repeatReport
 	k.turns.timer.Fire, k.turns.limiter.Harmless = k.giveTurns, harmlessFreeze
 	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it

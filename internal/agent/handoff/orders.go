@@ -30,6 +30,8 @@ type reporter struct {
 	// releases is census.Host.Releases. It outlasts the census, since the store may lose history again before a target has its verdict.
 	releases []addr.Revision
 
+	refusedAt time.Time // when the orders of too old a cluster were last complained of
+
 	due     bool // a report goes out at the next Tick
 	wait    time.Duration
 	retry   timer.Timer
@@ -54,6 +56,10 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 	case m.NoGap && m.First > k.reporter.applied+1:
 		k.cfg.Logger.Error("fenced: this host has forgotten orders that it had obeyed, as after its machine is reverted with its memory")
 		k.giveIn(now)
+		return
+	}
+	if err := version.CheckRunning(m.Version); err != nil { // a move to or from an earlier host could lose state
+		k.refuseOldCluster(now, err)
 		return
 	}
 	k.hearVersion(min(m.Version, version.Latest), !m.Old)

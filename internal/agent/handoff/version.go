@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"cmp"
+	"time"
 
 	"perch.example/perch/internal/version"
 )
@@ -32,6 +33,17 @@ func (k *Keeper) hearVersion(to version.Number, fresh bool) {
 	}
 }
 
+// oldClusterLogEvery keeps the store's repeats of its orders from filling the log.
+const oldClusterLogEvery = time.Minute
+
+// refuseOldCluster says why the host ignores the store. Its tasks run on, and the store counts it as unreachable.
+func (k *Keeper) refuseOldCluster(now time.Time, why error) {
+	if now.Sub(k.reporter.refusedAt) >= oldClusterLogEvery {
+		k.reporter.refusedAt = now
+		k.cfg.Logger.Error("this host takes no orders", "error", why)
+	}
+}
+
 // A VersionNote keeps a cluster version that is later than the saved state's format, so that a restored store can learn it.
 type VersionNote struct {
 	Version version.Number
@@ -42,7 +54,7 @@ type VersionNote struct {
 // noteVersion leaves a failure to the next save. Nothing waits for the note, since the store's orders have the version too.
 func (k *Keeper) noteVersion() {
 	note := VersionNote{cmp.Or(k.saved.heard, k.Version()), k.token()}
-	if k.Version() > lastFormat && note != k.saved.noted && k.cfg.Journal.SaveVersion(note) == nil {
+	if note != k.saved.noted && k.cfg.Journal.SaveVersion(note) == nil {
 		k.saved.noted = note
 	}
 }

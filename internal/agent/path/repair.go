@@ -8,7 +8,6 @@ import (
 
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/net/segment"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -45,7 +44,7 @@ var registryPool sync.Pool
 
 // registers reports whether a new packet should await a receipt.
 func (l *Lane) registers(p *peer, payload []byte) bool {
-	if l.path.keeper.Version() < version.V5 || !wire.NeedsAck(payload) || p.delay(p.active) >= jamDelay {
+	if !wire.NeedsAck(payload) || p.delay(p.active) >= jamDelay {
 		return false
 	}
 	// A stream's reply need not, since the peer asks again for the receipt that it carries. TCP's is kept through outages too.

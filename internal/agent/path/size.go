@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -37,7 +36,7 @@ var padding [wire.MaxLongPayload]byte
 func (t *slot) RoomTo(now time.Time, to addr.ID, bytes int) int {
 	l, room := t.lane, t.PayloadRoom()
 	p := t.peers.byID.Get(to)
-	if p == nil || p.mode == relayed || l.path.mtuTo == nil || l.path.keeper.Version() < version.V5 {
+	if p == nil || p.mode == relayed || l.path.mtuTo == nil {
 		return room
 	}
 	w, _ := l.way(now, p)

@@ -35,7 +35,7 @@ const (
 // Its new IPv4 aliases come before each list of peers, and before the TCP state.
 const prefaceVersion = 4
 
-// version returns that of a preface. Only carried has changed since release 0.4.
+// version returns that of a preface.
 func (w way) version() byte {
 	if w == carried {
 		return prefaceVersion + 1
@@ -156,9 +156,6 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 	var packed atomic.Pointer[tcpstate.State]
 	pack := sync.OnceValues(func() (*tcpstate.State, error) {
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
-		if version.FromContext(ctx) < version.V6 {
-			l.OmitSacked()
-		}
 		if packed.Store(l); err != nil && d.exists() {
 			return nil, fmt.Errorf("gather the connections: %w", err)
 		}
@@ -294,8 +291,6 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	how := way(head[1] &^ coldBit)
 	task.Cold = head[1]&coldBit != 0
 	switch {
-	case head[0] == prefaceVersion && how == carried:
-		return errors.New("the source runs release 0.4, which would leave the task's files behind; upgrade its agent, which the task outlives")
 	case head[0] != how.version() || how < bare || how > carried:
 		return errors.New("the source's checkpoint is not in a format that this build reads")
 	case how == carried && r.cfg.Mover == nil:

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/segment"
 )
 
@@ -65,14 +64,5 @@ func TestMovedSocketDoesNotRenege(t *testing.T) {
 				t.Errorf("it read %d bytes of %d, or wrong ones", n, len(got))
 			}
 		})
-	}
-}
-
-// Release 0.5 refuses anything after the closed connections.
-func TestStateWithoutSackedDataIsEncodedAsBefore(t *testing.T) {
-	l := &State{sacked: []segment.Segment{flow{peer: addr.ID(2).Addr()}.toward(1, segment.ACK, 0, 0).Build(1)}}
-	l.OmitSacked()
-	if got := l.Append(nil); !bytes.Equal(got, make([]byte, 4)) {
-		t.Errorf("it is %x", got)
 	}
 }

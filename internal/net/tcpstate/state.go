@@ -41,9 +41,6 @@ type State struct {
 // Tail returns the packets that the source must send if the move aborts.
 func (l *State) Tail() [][]byte { return slices.Concat(l.tail, l.rebuilt) }
 
-// OmitSacked leaves out what release 0.5 cannot read. The peers send it again.
-func (l *State) OmitSacked() { l.sacked = nil }
-
 // A flow names one of a task's TCP connections.
 type flow struct {
 	peer          netip.Addr
@@ -100,7 +97,7 @@ func (l *State) Append(b []byte) []byte {
 	for _, c := range l.closing {
 		b = packed.AppendBlob(b, c.Append(nil))
 	}
-	for _, s := range l.sacked { // without a count, so that a state with none is as release 0.5 wrote it
+	for _, s := range l.sacked { // they end the state, so they have no count
 		b = packed.AppendBlob(b, s.Packet)
 	}
 	return b

@@ -68,7 +68,7 @@ func NewMover(cfg Config) *Mover {
 	return m
 }
 
-// Close leaves the containers of unfinished cold moves fit to be started by an agent of any release.
+// Close leaves the containers of unfinished cold moves fit to be started by their owner.
 func (m *Mover) Close() {
 	all, err := m.ownNotes()
 	for _, n := range all {

@@ -58,7 +58,7 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 }
 
 func (l *leader) start(now time.Time, c *call) {
-	c.cmd = l.amend(c.cmd)
+	c.cmd = l.m.Amend(c.cmd)
 	cmd := c.cmd
 	switch o, known := l.m.Recall(cmd); {
 	case known:
@@ -71,8 +71,6 @@ func (l *leader) start(now time.Time, c *call) {
 		l.refuse(now, c, *cmd.Refusal())
 	case cmd.Needs() > l.version():
 		l.refuse(now, c, state.NeedsVersion(cmd.Needs()))
-	case !cmd.FirstBuildReads() && l.besideEarlierBuild():
-		l.finish(now, c, state.Refusal(state.Overloaded, "a replica has yet to be upgraded"), nil)
 	case l.needsHost(cmd.Op()):
 		l.finish(now, c, Unconfirmed, nil)
 	case givesName(cmd.Op()) && l.strayRouter() != 0:

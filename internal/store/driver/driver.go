@@ -34,8 +34,6 @@ type Config struct {
 	Sender wire.Sender
 	// SendRetired, if set, is Sender for a fence under each datagram key that has been replaced.
 	SendRetired func(to addr.Locator, fence *wire.Orders)
-	// HasEarlierBuild, if set, reports whether some replica lacks what cluster version 0.6 gained after its first build.
-	HasEarlierBuild func() bool
 	// Downtime, if set, returns for how long the replica is known to have been down or leaderless before this run.
 	Downtime func() time.Duration
 	Rand     *rand.Rand
@@ -66,8 +64,7 @@ type Driver struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 
-	sendRetired     func(addr.Locator, *wire.Orders)
-	hasEarlierBuild func() bool
+	sendRetired func(addr.Locator, *wire.Orders)
 
 	state       replica.State
 	leader      *leader // nil unless leading
@@ -131,7 +128,7 @@ func New(now time.Time, cfg Config) *Driver {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger,
-		sendRetired: cfg.SendRetired, downtime: cfg.Downtime, hasEarlierBuild: cfg.HasEarlierBuild, now: now}
+		sendRetired: cfg.SendRetired, downtime: cfg.Downtime, now: now}
 }
 
 // SetState must be given every change of the replica's state.

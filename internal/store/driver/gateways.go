@@ -11,7 +11,6 @@ import (
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -166,7 +165,7 @@ func (l *leader) watchStandIns(now time.Time, h *state.Host, since time.Time) {
 		again := func(now time.Time, _ state.Outcome, _ error) { l.timers.Set(poll, now.Add(standInPoll)) }
 		switch why, _ := l.gatewayNeeded(now, h, since); {
 		case !watched():
-		case why.Obstacle == NoTarget && l.m.Version() >= version.V5:
+		case why.Obstacle == NoTarget:
 			l.propose(&state.GatewayNeeded{Host: h.ID, Incarnation: h.Incarnation}, again)
 		default:
 			l.askForGateways(now)

@@ -9,7 +9,6 @@ import (
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 )
 
 // reviewCost spaces the reviews by the number of calls, so that thousands of them leave the leader's thread free.
@@ -103,12 +102,11 @@ func (l *leader) reviewNotices(now time.Time) {
 		if !c.open() || l.futile(now, needed) {
 			continue
 		}
-		if wanted = append(wanted, needed...); c.proposed && l.version() < version.V5 {
-			return // that log does not check, so each naming must see the outcome of the last
-		}
+		wanted = append(wanted, needed...)
 	}
 	slices.SortFunc(wanted, feed.Notice.Compare)
-	if wanted = slices.Compact(wanted); l.version() >= version.V5 && !slices.Equal(wanted, l.m.Feed().Notices()) {
+	wanted = slices.Compact(wanted)
+	if !slices.Equal(wanted, l.m.Feed().Notices()) {
 		l.setting = true
 		l.propose(&state.SetNotices{Notices: wanted}, func(time.Time, state.Outcome, error) { l.setting = false })
 	}
@@ -129,8 +127,6 @@ func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
 	switch o, known := l.m.Recall(c.cmd); {
 	case known: // another copy of the request went ahead
 		l.answer(now, c.call, o)
-	case takesName && l.version() < version.V5:
-		l.refuse(now, c.call, state.NeedsVersion(version.V5))
 	case takesName && l.m.Closed(): // it may not list every router yet; the log never sees this refusal, so it is not final
 		l.finish(now, c.call, state.Refusal(state.Overloaded, "the store has lost part of its history, and takes no name from a task until `perch store reopen`"), nil)
 	case had:
@@ -174,7 +170,7 @@ func (l *leader) haveNotice(now time.Time, notices []feed.Notice) (lacking addr.
 				return at, 0, false
 			}
 		}
-		latest, had = max(latest, given), had && (given != 0 || l.version() < version.V5)
+		latest, had = max(latest, given), had && given != 0
 	}
 	return 0, latest, had
 }

@@ -59,7 +59,7 @@ func (l *leader) propose(op state.Op, done func(now time.Time, o state.Outcome, 
 		l.timers.Set(&timer.Timer{Fire: refuse}, l.now.Add(lazyDelay))
 		return
 	}
-	l.enqueue(proposal{cmd: l.amend(cmd), done: func(now time.Time, o state.Outcome, err error) {
+	l.enqueue(proposal{cmd: l.m.Amend(cmd), done: func(now time.Time, o state.Outcome, err error) {
 		if !l.ended {
 			done(now, o, err)
 		}

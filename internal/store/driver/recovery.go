@@ -194,12 +194,12 @@ func (r *recovery) nextTimeline(now time.Time, least addr.Revision) addr.Revisio
 // dueVersion is the cluster version of the lost history, which may have finished an upgrade since the backup. But a
 // replica or router that has gone back holds it down.
 func (r *recovery) dueVersion() version.Number {
-	return max(r.releases.holdDown(r.canvass.reached), version.V5)
+	return r.releases.holdDown(r.canvass.reached)
 }
 
 func (r *recovery) begin(branch *state.Branch) {
 	var op state.Op = branch
-	if due := r.dueVersion(); r.version() < due { // the next poll goes on
+	if due := max(r.dueVersion(), version.Oldest); r.version() < due || r.m.Outdated() { // the next poll goes on
 		op = &state.RaiseVersion{To: due}
 	}
 	r.busy, r.barrier = true, Barrier{}

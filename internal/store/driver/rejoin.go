@@ -74,7 +74,7 @@ func (l *leader) uncountedAt(at addr.Locator) *state.Host {
 
 // seek takes in a host that has called or been named, unless this history has given it up.
 func (l *leader) seek(at addr.Locator, incarnation uint64) {
-	if op := (&state.Seek{Locator: at, Incarnation: incarnation}); !l.seeking[at] && l.version() >= version.V5 && op.Applies(l.m) {
+	if op := (&state.Seek{Locator: at, Incarnation: incarnation}); !l.seeking[at] && op.Applies(l.m) {
 		l.logger.Warn("awaiting a host that only the lost history knew", "address", at)
 		l.seeking[at] = true
 		l.propose(op, func(time.Time, state.Outcome, error) { delete(l.seeking, at) })
@@ -86,7 +86,7 @@ func (l *leader) askHost(now time.Time, j *rejoiner, h *state.Host) {
 	if j.tries > 0 || j.heard.IsZero() {
 		wait = max(wait, time.Duration(len(l.rejoining))*rejoinPace)
 	}
-	if l.timers.Set(&j.timer, now.Add(l.jitter(wait))); !j.busy && l.queuedBytes < rejoinBacklog && l.version() >= version.V5 {
+	if l.timers.Set(&j.timer, now.Add(l.jitter(wait))); !j.busy && l.queuedBytes < rejoinBacklog {
 		ask := &wire.Census{Base: h.Acked, Offset: j.end(), Incarnation: j.incarnation, Final: true}
 		if j.later != 0 {
 			ask, j.later = &wire.Census{Base: j.later}, 0

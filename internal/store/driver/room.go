@@ -7,7 +7,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -48,9 +47,6 @@ func (l *leader) measured(task addr.ID, on *state.Host) bool {
 func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 	h := l.m.HostAt(from)
 	if m.Old || h == nil || h.Incarnation != m.Incarnation {
-		return
-	}
-	if l.m.Version() < version.V5 { // whose log could not hold what the leader would decide
 		return
 	}
 	if room := l.roomOf(h); room != nil {

@@ -36,16 +36,6 @@ type Laggard struct {
 // version returns the cluster version that the leader writes in.
 func (l *leader) version() version.Number { return l.m.Version() }
 
-func (l *leader) besideEarlierBuild() bool { return l.hasEarlierBuild != nil && l.hasEarlierBuild() }
-
-// amend marks a command for its new rule, unless some replica lacks that.
-func (l *leader) amend(cmd state.Command) state.Command {
-	if l.besideEarlierBuild() && !cmd.FirstBuildAmends() {
-		return cmd
-	}
-	return l.m.Amend(cmd)
-}
-
 func (l *leader) hearServersRelease(now time.Time, from addr.Locator, m *wire.Hello) {
 	if m.Old || l.m.HostAt(from) != nil {
 		return
@@ -71,6 +61,12 @@ func (l *leader) admitRelease(now time.Time, h *state.Host, r *wire.Report) bool
 		known.ofHosts[h.ID] = statedRelease{number, h.Incarnation, now}
 	}
 	return admitted
+}
+
+// tooOld reports whether a host's answers are ignored because of its release.
+func (l *leader) tooOld(h *state.Host) bool {
+	stated, heard := l.releases.ofHosts[h.ID]
+	return heard && stated.incarnation == h.Incarnation && stated.number < l.version()
 }
 
 // mayCatchUp reports whether a host that rejoins late shows that the lost history had finished the upgrade, and no node has gone back.

@@ -19,10 +19,10 @@ func (r *rig) wantLaggards(since time.Time, want ...Laggard) {
 	}
 }
 
-func TestAnEmptyStoreOfRelease04IsNotRaised(t *testing.T) {
+func TestAnEarlierStoreRisesToTheOldestVersionAndNoFurther(t *testing.T) {
 	r := rigOver(t, state.New(0), 2, 1)
 	r.create(3, "")
-	if r.run(time.Minute); r.m.Version() != version.V4 {
+	if r.run(time.Minute); r.m.Outdated() || r.m.Version() != version.Oldest {
 		t.Fatalf("the version is %v", r.m.Version())
 	}
 }

@@ -111,7 +111,7 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 		return HungHost, r.m.Host(mv.From)
 	case mv != nil && !mv.TargetGone && r.hung(now, mv.To):
 		return HungHost, r.m.Host(mv.To)
-	case mv == nil && r.hung(now, on.ID):
+	case mv == nil && r.hung(now, on.ID) && !r.tooOld(on):
 		return HungHost, on
 	case now.Sub(r.routed) >= unroutedAfter:
 		return NoRouter, nil
@@ -127,6 +127,8 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 		return Unplanned, "can be moved only by their scheduler"
 	case r.drain.Paused:
 		return Paused, nil
+	case r.tooOld(on):
+		return HungHost, tooOldHost{on}
 	case on.HeldGroup(task) != "":
 		return GroupHeld, on.HeldGroup(task)
 	case t.NoTarget:
@@ -165,12 +167,19 @@ func (r *drainer) whyNoTarget(t state.DrainTask, on *state.Host, known map[searc
 	return known[s]
 }
 
+// A tooOldHost answers, but gets no work until it is upgraded.
+type tooOldHost struct{ *state.Host }
+
 func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait {
 	w := Wait{Obstacle: obstacle, Host: on.Name, Task: task}
 	switch obstacle {
 	case NoRouter:
 		w.Detail = "no router serves, and a move would stall its task's connections"
 	case HungHost:
+		if _, old := subject.(tooOldHost); old {
+			w.Detail = fmt.Sprintf("host %q runs a release that is older than the cluster version; upgrade it", w.Host)
+			break
+		}
 		w.Host = subject.(*state.Host).Name
 		w.Detail = fmt.Sprintf("host %q does not answer; bring it back, or state that it is off", w.Host)
 	case UnmovableTask:

@@ -5,13 +5,12 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
 // hearZone records a node's zone, if that is news.
 func (l *leader) hearZone(from addr.Locator, m *wire.Zone) {
-	if m.Old || l.zoning[from] || l.version() < version.V5 {
+	if m.Old || l.zoning[from] {
 		return
 	}
 	if op := (&state.SetZone{Node: from, Zone: string(m.Name)}); op.Applies(l.m) {

@@ -64,7 +64,6 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 		c.counters.Misdirected++
 		return
 	}
-	c.noteBuild(from, m)
 	if lost := c.hearUptimes(m.uptimes); lost > uptimeSlack {
 		c.rejoinStopped(lost)
 		return

@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/store/replica/wal"
 )
@@ -30,9 +29,9 @@ const (
 	driftParts = 2000
 	// uptimesSavedEvery costs a restarted replica only the drift of that time.
 	uptimesSavedEvery = 10 * time.Second
-	// uptimesField is a field of Raft's message that Raft does not have, so earlier releases pass over it.
+	// uptimesField is a field of Raft's message that Raft does not have.
 	uptimesField protowire.Number = 1000
-	// ledID is no member's. The saved uptimes end with uptimes.led under it, which earlier builds take for a bound and never use.
+	// ledID is no member's. The saved uptimes end with uptimes.led under it.
 	ledID = math.MaxUint64
 )
 
@@ -60,7 +59,6 @@ type uptimes struct {
 	hadLeader bool          // since the last save
 	led       time.Duration // this machine's, when the replica last knew a leader, or first ran
 	downtime  time.Duration
-	untold    []addr.Locator // the replicas whose last message had none
 }
 
 func appendUptimes(b []byte, all []uptime) []byte {
@@ -79,7 +77,7 @@ func parseUptimes(b []byte) (all []uptime, err error) {
 	return all, in.Finish()
 }
 
-// uptimesIn returns none for a message of an earlier release.
+// uptimesIn returns none for a message of a replica that cannot read its uptime.
 func uptimesIn(m *pb.Message) ([]uptime, error) {
 	unknown := m.ProtoReflect().GetUnknown()
 	field, kind, n := protowire.ConsumeTag(unknown)
@@ -189,22 +187,3 @@ func (c *Core) loadUptimes() error {
 
 // Downtime returns for how long the replica was down or leaderless before this run, at least. It is zero after a reboot.
 func (c *Core) Downtime() time.Duration { return c.uptimes.downtime }
-
-func (c *Core) noteBuild(from addr.Locator, m *raftMessage) {
-	u := &c.uptimes
-	u.untold = slices.DeleteFunc(u.untold, func(at addr.Locator) bool {
-		// A follower learns of another's upgrade only by its uptime, which the leader passes on. A leader hears for itself.
-		return at == from || c.role == raft.StateFollower && slices.ContainsFunc(m.uptimes, func(told uptime) bool {
-			member, listed := c.roster.Find(told.id)
-			return listed && member.Address == at
-		})
-	})
-	if c.cfg.Uptime != nil && len(m.uptimes) == 0 {
-		u.untold = append(u.untold, from)
-	}
-}
-
-// HasEarlierBuild reports whether a member was last heard from a build that tells no uptimes.
-func (c *Core) HasEarlierBuild() bool {
-	return slices.ContainsFunc(c.uptimes.untold, func(at addr.Locator) bool { return slices.Contains(c.Members(), at) })
-}

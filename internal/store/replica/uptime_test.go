@@ -110,20 +110,3 @@ func TestDowntimeBeginsWithTheLastLeader(t *testing.T) {
 		t.Errorf("it had no leader for 2 minutes, and not %v", down)
 	}
 }
-
-func TestAFollowerLearnsOfAnothersUpgradeFromTheLeader(t *testing.T) {
-	w, leader, followers := timedWorld(t)
-	upgraded, _ := leader.roster.Find(followers[1].Core.saved.ID)
-	if followers[0].noteBuild(upgraded.Address, &raftMessage{}); !followers[0].HasEarlierBuild() {
-		t.Fatal("a message without uptimes is not noted")
-	}
-	w.commit()
-	if w.settle(); followers[0].HasEarlierBuild() {
-		t.Error("the follower still counts an earlier build")
-	}
-	leader.noteBuild(upgraded.Address, &raftMessage{}) // it has gone back
-	other, _ := leader.roster.Find(followers[0].Core.saved.ID)
-	if leader.noteBuild(other.Address, &raftMessage{uptimes: followers[0].knownUptimes()}); !leader.HasEarlierBuild() {
-		t.Error("the leader prefers hearsay to the replica's own message")
-	}
-}

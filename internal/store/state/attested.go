@@ -7,7 +7,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/peering"
-	"perch.example/perch/internal/version"
 )
 
 // Any one host of the lost history may be the only one to have heard that a peering ended. So a closed store's
@@ -128,7 +127,7 @@ func (m *Machine) DoubtsPeerings(c Command) (refusal Outcome, doubted bool) {
 // Unpeerings returns the operations that must follow a Reopen which is not amended, and what to tell the operator.
 // An operation needs both tenants' names, and hosts tell a restored store only their numbers.
 func (op *Reopen) Unpeerings(m *Machine) (ops []*SetPeering, notice string) {
-	if m.Closed() && op.LeaveSilent && m.uncounted > 0 && len(m.tenancy.peerings.Pairs) == 0 && m.Version() >= version.V5 {
+	if m.Closed() && op.LeaveSilent && m.uncounted > 0 && len(m.tenancy.peerings.Pairs) == 0 {
 		// Ending any pair gives the empty set a version that outranks a silent host's.
 		return []*SetPeering{{A: addr.DefaultTenant, B: "any"}}, ""
 	}

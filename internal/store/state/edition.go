@@ -14,8 +14,9 @@ const (
 	edition2
 	edition3
 	edition4
+	edition5
 
-	latestEdition = edition4
+	latestEdition = edition5
 )
 
 // upgrades convert the state when the log enters an edition. That is one place in the log, so replicas
@@ -28,7 +29,7 @@ var upgrades = [latestEdition + 1][]func(*Machine){
 func (m *Machine) enter(e edition) {
 	for m.edition < e {
 		m.edition++
-		m.feed.RaiseVersion(m.Version())
+		m.feed.RaiseVersion(m.layouts().version())
 		for _, upgrade := range upgrades[m.edition] {
 			upgrade(m)
 		}
@@ -53,15 +54,6 @@ func (m *Machine) Amend(c Command) Command {
 	}
 	return c
 }
-
-// FirstBuildAmends reports whether the first build with edition 4 has the command's amended rule. That build takes the
-// mark on any other, and applies the old rule.
-func (c Command) FirstBuildAmends() bool {
-	return slices.Contains([]opcode{opRegisterHost, opSwitchOff, opCordon, opStartDrain, opUpdateDrain}, c.op.opcode())
-}
-
-// FirstBuildReads reports whether that build has the command's operation.
-func (c Command) FirstBuildReads() bool { return c.op.opcode() < opEndShared }
 
 // Amended reports whether Amend has marked the command.
 func (c Command) Amended() bool { return c.encoded[0]&amendedBit != 0 }

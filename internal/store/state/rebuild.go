@@ -16,7 +16,7 @@ func (im *image) rebuild(logSize int) (*Machine, error) {
 	}
 	m := newMachine(im.feed, logSize)
 	m.clock, m.kinds, m.edition = im.clock, im.kinds, im.edition
-	m.feed.RaiseVersion(m.Version())
+	m.feed.RaiseVersion(m.layouts().version())
 	m.setRecovery(im.recovery)
 	for i := range m.kinds.runs {
 		m.sum += hash(m, 0, &m.kinds.runs[i], codeKindRun)

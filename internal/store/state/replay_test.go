@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"perch.example/perch/internal/base/packed"
-	"perch.example/perch/internal/version"
 )
 
 // A recorded step is a log entry, and what the release that wrote it made of it.
@@ -52,8 +51,13 @@ func readHistory(t *testing.T, path string, e edition) (steps []recordedStep) {
 
 func TestEntriesOfEdition1ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition1) }
 
-// Replicas of 0.4 run beside today's during an upgrade, and one whose digest differs exits.
 func TestEntriesOfEdition2ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition2) }
+
+// The second history of editions 3 and 4 begins in edition 2, and raises the cluster version by its own entries.
+func TestEntriesOfEdition3ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition3) }
+
+// Replicas of 0.6 run beside today's during an upgrade, and one whose digest differs exits.
+func TestEntriesOfEdition4ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition4) }
 
 // A failure here means that a rule, a refusal's wording or a layout of the edition has changed. Put the new one behind
 // a test of Machine.edition, or in a call of added. The files are never made again.
@@ -82,7 +86,7 @@ func replayHistories(t *testing.T, e edition) {
 				if old.Digest() != step.digest || !bytes.Equal(today, snapshot(t, machines["the whole log"])) {
 					t.Fatalf("the snapshot after entry %d opens to another state than the log gives", i)
 				}
-				if e.version() >= version.Oldest && !bytes.Equal(today, step.snapshot) {
+				if e >= edition2 && !bytes.Equal(today, step.snapshot) {
 					t.Fatalf("after entry %d, today's snapshot is not the one that release %v writes", i, e.version())
 				}
 				machines["an old snapshot"], machines["a new snapshot"] = old, restore(t, today)

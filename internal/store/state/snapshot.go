@@ -101,7 +101,7 @@ func (im *image) codeRecent(c *codec) {
 // Snapshot implements replica.StateMachine. It copies the hosts and the open moves, and shares the
 // tasks, orders, events and outcomes.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	im, layouts := m.freeze(), editionOf(m.Version())
+	im, layouts := m.freeze(), m.layouts()
 	return func(w io.Writer) error {
 		sink := &summingWriter{to: w}
 		c := codec{out: append([]byte(snapshotMagic), byte(layouts)+formatLead), sink: sink, edition: layouts}

@@ -13,8 +13,16 @@ func (e edition) version() version.Number { return version.Number(e) + versionLe
 
 func editionOf(v version.Number) edition { return edition(v - versionLead) }
 
-// Version returns the cluster version. Entries and snapshots are written in its layouts.
+// Version returns the cluster version. Entries are written in its layouts, so the first that this build proposes
+// brings an Outdated state up to it.
 func (m *Machine) Version() version.Number { return max(m.edition.version(), version.Oldest) }
+
+// Outdated reports whether the log has yet to reach the oldest version that this build serves.
+func (m *Machine) Outdated() bool { return m.edition.version() < version.Oldest }
+
+// layouts returns the edition in which the state itself is written and hashed. It follows from the log alone, so that
+// every release gets the same digests. Nothing writes edition 1.
+func (m *Machine) layouts() edition { return max(m.edition, edition2) }
 
 // Founded returns the state with which a new cluster begins: empty, and at the latest version.
 func Founded() *Machine {
@@ -33,8 +41,9 @@ func (*RaiseVersion) opcode() opcode { return opRaiseVersion }
 func (op *RaiseVersion) code(c *codec) { number(c, &op.To) }
 
 func (op *RaiseVersion) check() error {
-	if op.To < version.Oldest || op.To > version.Latest {
-		return fmt.Errorf("this build supports cluster versions %v to %v, and not %v", version.Oldest, version.Latest, op.To)
+	// Stored entries are checked again as they replay, so the lower bound is not version.Oldest, which rises.
+	if op.To < version.V4 || op.To > version.Latest {
+		return fmt.Errorf("this build supports cluster versions %v to %v, and not %v", version.V4, version.Latest, op.To)
 	}
 	return nil
 }

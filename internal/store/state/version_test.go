@@ -9,7 +9,7 @@ import (
 
 func TestSnapshotsFollowTheClusterVersion(t *testing.T) {
 	m := New(0)
-	for _, v := range []version.Number{version.V4, version.V5} {
+	for _, v := range []version.Number{version.V4, version.V5, version.V6, version.V7} {
 		raise, err := NewCommand(Key{}, &RaiseVersion{To: v})
 		if err != nil {
 			t.Fatal(err)
@@ -20,7 +20,7 @@ func TestSnapshotsFollowTheClusterVersion(t *testing.T) {
 			}
 		}
 		b := snapshot(t, m)
-		if format := b[len(snapshotMagic)]; format != byte(v) || restore(t, b).Version() != v {
+		if format := b[len(snapshotMagic)]; format != byte(v) || restore(t, b).edition.version() != v {
 			t.Errorf("at version %v, a snapshot has format %d", v, format)
 		}
 	}

@@ -25,7 +25,7 @@ import (
 // A client may delete a container as soon as it exits, and nothing in containerd tells which will.
 // So before a cold move's stop, each record is copied to a file, and its snapshot passes to a lease. Such a client
 // then deletes only a record that names no snapshot, which an abort makes again.
-// Neither the owner nor an agent of 0.5 can start such a record. So an agent that exits in mid-move gives the snapshots
+// The owner cannot start such a record. So an agent that exits in mid-move gives the snapshots
 // back. The wrapper holds up any client that comes later, and the abort leases them again before it lets that go on.
 
 // A shelter has those copies, by id. It is nil if the containers are as their owner made them.
