@@ -19,22 +19,11 @@ bugs:
       If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
-  - name: processor-state-may-not-move
-    kind: lost data
-    text: >-
-      On a processor with protection keys and AMX, a moved Node.js died at its first `fetch`, and so did a program that uses AMX. That state is now carried, but this has never run on such a processor, where alone the script can fail. Try a move there before you rely on it.
-    scripts: [holds-node-fetches-after-a-move]
   - name: paused-client-deletes-a-restarted-container
     kind: lost data
     text: >-
       A containerd client that deletes its container at exit is paused, or takes over 5 s, while a cold move aborts. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
     scripts: [containerd-paused-client-deletes-a-restarted-container]
-  - name: move-misses-a-late-writer
-    kind: lost data
-    text: >-
-      A move is not refused for a process of the host that opens a task's file during the freeze or, if the task has it open for writing too, in the seconds before. On the source, its later writes reach only the stale copy. Stop such jobs first.
-    tests:
-      - {package: internal/move/part/files, name: TestAWriterThatComesAfterTheLastRoundIsSeen}
   - name: stopped-agent-and-services-fail-a-liveness-probe
     kind: lost data
     text: >-
