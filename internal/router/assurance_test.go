@@ -152,10 +152,6 @@ func TestAReplicaThatOnceLedIsNoLeaderByWayOfAHost(t *testing.T) {
 	w.expectNames(true, r0)
 }
 
-func withoutVersion(s *feed.State) *feed.State {
-	return feed.Assemble(s.Revision(), s.Table(), s.Names(), s.Hosts(), s.Routers())
-}
-
 func TestOutsidersGetNamesOnlyFromARouterThatARestoreWouldFind(t *testing.T) {
 	w := namedWorld(t, r0, r1)
 	c := w.routers[r0]
