@@ -55,22 +55,11 @@ func TestAColdMoveStartsAContainerOnceWhereverItEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, id := start(t)
 			s.dial(id, 7).do("echo root >/file; mkdir -p /tmp/shared/own; echo nested >/tmp/shared/own/file; : >/tmp/linger", "")
-			whole := regexp.MustCompile(`^root nested start( USR2 start)+$`) // a busy machine may abort a try
-			before := ""
-			restarted := func() {
-				t.Helper()
-				life := s.dial(id, 7).ask("$(cat /file /tmp/shared/own/file /data/life)")
-				if !whole.MatchString(life) || life == before {
-					t.Fatal("its files say:", life)
-				}
-				before = life
-			}
-
-			if !s.abortColdMove(id) {
-				restarted()
-				s.move(id, s.b)
-			}
-			restarted()
+			const life = "$(cat /file /tmp/shared/own/file /data/life)"
+			s.abortColdMove(id)
+			s.equal("its files after the abort", s.dial(id, 7).ask(life), "root nested start USR2 start")
+			s.move(id, s.b)
+			s.equal("its files after the move", s.dial(id, 7).ask(life), "root nested start USR2 start USR2 start")
 		})
 	}
 }
@@ -80,16 +69,15 @@ func TestAPruneSparesAContainerUntilItsAbortedColdMoveHasStartedIt(t *testing.T)
 	id := s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "100")
 	s.dial(id, 7).do("echo root >/file; : >/tmp/linger", "")
 	s.a.install("podman", `[ "$1" != start ] || %[1]q container prune --force; exec %[1]q "$@"`, must(exec.LookPath("podman")))
-	if !s.abortColdMove(id) {
-		s.a.awaitSettled()
-		s.equal("the source's containers", s.a.run("podman", "ps", "--format", "{{.Names}}"), "web")
-	}
+	s.abortColdMove(id)
+	s.a.awaitSettled()
+	s.equal("the source's containers", s.a.run("podman", "ps", "--format", "{{.Names}}"), "web")
 	s.equal("its file", s.dial(id, 7).ask("$(cat /file)"), "root")
 }
 
 // abortColdMove has a move to b fail once it has stopped the container, which lingers until the target's supervisor has
-// ended. It reports whether the move was then asked for again.
-func (s *site) abortColdMove(id addr.ID) (moved bool) {
+// ended.
+func (s *site) abortColdMove(id addr.ID) {
 	s.cold = true
 	result := s.beginMove(id, s.b)
 	var root string
@@ -99,7 +87,7 @@ func (s *site) abortColdMove(id addr.ID) (moved bool) {
 	})
 	s.b.kill("perch supervise")
 	s.check(os.Remove(root + "/tmp/linger"))
-	return result() == nil
+	s.aborted(result())
 }
 
 // rootWith returns the root of one of the machine's containers that has a file, if there is one.

@@ -79,9 +79,10 @@ func TestATargetThatLosesPowerNeverStartsItsEmptyCopy(t *testing.T) {
 	s.refused(err, "stopped in mid-move")
 
 	s.b.startAgent()
-	if result() == nil { // the move was asked for again
-		s.move(id, s.a)
-	}
+	s.aborted(result())
+	s.b.awaitAgent()
+	s.move(id, s.b)
+	s.move(id, s.a)
 	s.b.awaitEmpty()
 	sh.tally()
 	s.equal("its starts", sh.ask("$(cat /data/life)"), "start")
@@ -118,9 +119,7 @@ func TestAContainerOutlivesWhateverDiesAtItsTarget(t *testing.T) {
 		restored()
 		crash()
 		release()
-		if result() == nil { // the move was asked for again
-			s.move(id, s.a)
-		}
+		s.aborted(result())
 		sh.tally()
 		s.b.awaitEmpty()
 	}
@@ -132,16 +131,12 @@ func TestTheSourceIsClearedOnceItsContainerdIsBack(t *testing.T) {
 	a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
 	sh.tally()
-	for s.task(id).Host != s.b.name { // or a busy machine has aborted the move
-		dumped, release := a.holdCRIU(dumpedNotice)
-		result := s.beginMove(id, s.b)
-		dumped()
-		a.kill(containerdWords)
-		release()
-		if result() != nil {
-			a.startContainerd()
-		}
-	}
+	dumped, release := a.holdCRIU(dumpedNotice)
+	result := s.beginMove(id, s.b)
+	dumped()
+	a.kill(containerdWords)
+	release()
+	s.check(result())
 	sh.tally()
 	a.kill(agentWords)
 	a.startContainerd()

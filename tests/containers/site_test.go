@@ -5,21 +5,18 @@ package containers
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/ownership"
@@ -140,12 +137,7 @@ func (s *site) perch(args ...string) string {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), hung)
 	defer cancel()
-	var out []byte
-	var err error
-	s.eventually("a router serves", func() bool { // a busy machine can hold up the only one at any time
-		out, err = exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys, "--patience", hung.String())...).CombinedOutput()
-		return err == nil || !slices.Contains(args, "--dry-run") || !strings.Contains(string(out), "no router serves")
-	})
+	out, err := exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys, "--patience", hung.String())...).CombinedOutput()
 	if err != nil {
 		s.Fatalf("perch %s: %v\n%s", args, err, out)
 	}
@@ -159,20 +151,23 @@ func (s *site) other(m *machine) *machine {
 	return s.a
 }
 
-// move asks again if a busy machine made an agent seem silent. Any failure of the mover's ends the test.
+// move fails the test unless the first attempt commits. A second attempt would hide a false refusal.
 func (s *site) move(id addr.ID, to *machine) {
 	s.Helper()
 	s.check(s.moveFirmly(id, to))
 }
 
-func (s *site) moveFirmly(id addr.ID, to *machine) (err error) {
+func (s *site) moveFirmly(id addr.ID, to *machine) error {
 	ctx, cancel := context.WithTimeout(s.Context(), hung)
 	defer cancel()
-	for {
-		_, err = s.store.Move(ctx, client.MoveRequest{ID: id, To: to.name, Cold: s.cold})
-		if !passing(err) || !wait.For(ctx, 20*time.Millisecond) {
-			return err
-		}
+	_, err := s.store.Move(ctx, client.MoveRequest{ID: id, To: to.name, Cold: s.cold})
+	return err
+}
+
+func (s *site) aborted(err error) {
+	s.Helper()
+	if client.OutcomeOf(err) != client.Aborted {
+		s.Fatalf("the move gave %v, want an abort", err)
 	}
 }
 
@@ -238,9 +233,4 @@ func server(port int) []string {
 		trap 'echo TERM >>/data/life; exit 7' TERM
 		trap 'echo USR2 >>/data/life; while [ -e /tmp/linger ]; do : >/tmp/signalled; sleep 0.02; done; exit 8' USR2
 		nc -ll -p %d -e sh & wait`, port)}
-}
-
-func passing(err error) bool {
-	abort, ok := errors.AsType[*client.Error](err)
-	return ok && (abort.Cause == client.TargetSilent || abort.Detail == "it is moving")
 }

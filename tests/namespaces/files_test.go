@@ -63,11 +63,6 @@ func (s criuSite) put(host int, path, text string) {
 func (s criuSite) refusesFiles(p puppet, to int, want string) {
 	s.Helper()
 	err := s.tryMove(p.id, to)
-	for range 3 { // as in move
-		if err != nil && !strings.Contains(err.Error(), "the mover said") {
-			err = s.tryMove(p.id, to)
-		}
-	}
 	if err == nil || !strings.Contains(err.Error(), want) || regexp.MustCompile("could not (checkpoint|restore)").MatchString(err.Error()) {
 		s.Fatalf("the move gave %v, want a refusal with %q before the freeze", err, want)
 	}

@@ -155,17 +155,10 @@ func (s *site) tryMove(id addr.ID, to int) error {
 	return err
 }
 
-// move repeats a move that aborts, as it does if a busy machine leaves the target without a processor.
+// move fails the test unless the first attempt commits. A second attempt would hide a false refusal.
 func (s *site) move(id addr.ID, to int) {
 	s.Helper()
-	err := s.tryMove(id, to)
-	for range 3 {
-		if client.OutcomeOf(err) == client.Aborted {
-			s.Logf("again: %v", err)
-			err = s.tryMove(id, to)
-		}
-	}
-	s.check(err)
+	s.check(s.tryMove(id, to))
 }
 
 func (s *site) hostOf(id addr.ID) int {
