@@ -48,6 +48,9 @@ A trial on a spare thread finds that policy. On such a source, a barrier that a 
 Nothing compared the copies' registers. The source now sends a sum of each thread's x87, SSE and extended state, which it has saved already, and the target compares it last.
 That costs about 65 µs for each thread (`BenchmarkVectorSums`), spread over the cores. It would not have found the first fault, whose registers were on the stack.
 
+**That check at first aborted good moves,** in two ways that CI and an independent test found within minutes. It took a copy that had yet to act on its `SIGSTOP` for one that had been continued.
+And a copy with a waiting signal enters its handler on its way to the stop, where Linux gives it fresh registers. Such a thread has another stack pointer, and is not compared.
+
 ## The rest of the kernel's list, for x86-64
 
 | Setting | Fate |

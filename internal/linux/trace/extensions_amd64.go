@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // These are arch_prctl's, and XFEATURE_XTILE_DATA.
@@ -53,12 +55,11 @@ func run(tid int, instructions code) error {
 	})
 }
 
-// VectorSum stands for the registers that a program can see among the Vectors. It is zero for a 32-bit thread, some of
-// whose registers a signal frame converts.
-func (c Context) VectorSum() uint64 {
+// VectorSum returns a zero Sum for a 32-bit thread, some of whose registers a signal frame converts.
+func (c Context) VectorSum() VectorSum {
 	const extendedAt = 576 // after the legacy area and the header, which says only how the rest was saved
 	if c.Regs.Cs != longMode {
-		return 0
+		return VectorSum{}
 	}
 	all := append(slices.Clip(c.Vectors), make([]byte, max(extendedAt-len(c.Vectors), 0))...)
 	sum := fnv.New64a()
@@ -70,16 +71,31 @@ func (c Context) VectorSum() uint64 {
 	} {
 		_, _ = sum.Write(part) // It never fails.
 	}
-	return sum.Sum64()
+	return VectorSum{Sum: sum.Sum64(), Stack: c.Regs.Rsp}
 }
 
-// VectorSums returns those of some stopped threads.
-func VectorSums(tids []int) (sums []uint64, err error) {
+// VectorSums returns those of some threads that have been sent SIGSTOP. One that has yet to act on that is read too.
+func VectorSums(tids []int) (sums []VectorSum, err error) {
 	buffer := make([]byte, largestVectors)
-	err = eachStopped(tids, func(d *detour) error {
-		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
-		sums = append(sums, Context{Regs: d.regs, Vectors: buffer[:size]}.VectorSum())
-		return err
+	err = spare.Thread(func() error {
+		for _, tid := range tids {
+			t, err := Seize(tid)
+			if err != nil {
+				return err
+			}
+			stop, err := t.Wait()
+			if err != nil {
+				return err
+			}
+			var c Context
+			size, err := t.vectors(unix.PTRACE_GETREGSET, buffer)
+			if err := errors.Join(err, t.registers(unix.PTRACE_GETREGS, &c.Regs), t.Detach(stop)); err != nil {
+				return err
+			}
+			c.Vectors = buffer[:size]
+			sums = append(sums, c.VectorSum())
+		}
+		return nil
 	})
 	return sums, err
 }

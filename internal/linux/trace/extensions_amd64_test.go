@@ -45,7 +45,7 @@ func TestTheCodeThatTouchesTilesFindsItsShapeAndLeadsBack(t *testing.T) {
 	if after.Regs != before.Regs || after.Mask != before.Mask {
 		t.Errorf("the thread had %+v, and has %+v", before.Regs, after.Regs)
 	}
-	if sum := must(VectorSums([]int{pid}))[0]; sum != after.VectorSum() || sum == before.VectorSum() {
+	if sum := must(VectorSums([]int{pid}))[0]; sum != after.VectorSum() || !sum.Contradicts(before.VectorSum()) {
 		t.Errorf("the sum is %x, and was %x before a register changed", sum, before.VectorSum())
 	}
 }
@@ -59,6 +59,14 @@ func TestTheCodeThatTouchesTilesIsWhatAnAssemblerMakes(t *testing.T) {
 	}
 	if !bytes.Contains(must(os.ReadFile(as.Args[2])), tileCode()) {
 		t.Errorf("the assembler made other code than %x", tileCode())
+	}
+}
+
+// A restored thread may not have come to its stop yet, and may take a waiting signal on its way there.
+func TestVectorsAreReadOfAThreadThatHasYetToStop(t *testing.T) {
+	must(VectorSums([]int{startRepeater(t).pid}))
+	if (VectorSum{Sum: 1, Stack: 8192}).Contradicts(VectorSum{Sum: 2, Stack: 4096}) {
+		t.Error("a handler's registers are taken for the thread's own")
 	}
 }
 

@@ -84,7 +84,7 @@ const TileData = 0
 func TouchTiles(int) error { return ErrUnfit }
 
 // VectorSum is zero, since no registers are saved.
-func (Context) VectorSum() uint64 { return 0 }
+func (Context) VectorSum() VectorSum { return VectorSum{} }
 
 // VectorSums needs x86-64.
-func VectorSums([]int) ([]uint64, error) { return nil, ErrUnfit }
+func VectorSums([]int) ([]VectorSum, error) { return nil, ErrUnfit }

@@ -16,6 +16,15 @@ type Context struct {
 	VectorsSize int
 }
 
+// A VectorSum stands for the registers that a program can see among a Context's Vectors.
+type VectorSum struct{ Sum, Stack uint64 }
+
+// Contradicts reports whether two states of a thread differ in those. A thread that has since taken a signal for its handler
+// has them in the signal's frame, and fresh ones in their place. Its stack pointer shows that.
+func (s VectorSum) Contradicts(other VectorSum) bool {
+	return s.Stack == other.Stack && s.Sum != other.Sum
+}
+
 // Saved is all that CRIU changes for a while in a process that it dumps, but for its descriptors.
 type Saved struct {
 	PID     int

@@ -10,7 +10,7 @@ import (
 // those through a signal frame, of which Linux silently takes only a part if it does not like the rest.
 type vectorSum struct {
 	Thread int
-	Sum    uint64
+	trace.VectorSum
 }
 
 // readVectorSums is for a tree that has its brake on.
@@ -53,7 +53,7 @@ func checkVectorSums(view *hiddenView, want []vectorSum) error {
 			return nil, fmt.Errorf("read the restored threads' registers: %w", err)
 		}
 		for i, sum := range sums {
-			if sum != share[i].Sum {
+			if sum.Contradicts(share[i].VectorSum) {
 				return nil, fmt.Errorf("the restored thread %d has other vector registers than the source's", share[i].Thread)
 			}
 		}

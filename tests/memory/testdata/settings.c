@@ -95,6 +95,19 @@ static int in_handler_after_tiles(void) {
 	return in_handler();
 }
 
+static volatile int heard;
+
+static void hear(int signal) { heard++; }
+
+// A child signals all the time, so one waits in every freeze, and the copy enters its handler before it stops.
+static int signalled(void) {
+	signal(SIGUSR2, hear);
+	if (!fork()) for (;;) kill(getppid(), SIGUSR2);
+	for (volatile double x = 1; !heard;) x /= 3; // That leaves the vector registers unlike a handler's.
+	await_move();
+	return 1;
+}
+
 static int fast_open_listener(void) {
 	struct sockaddr_in at = {AF_INET, htons(7), {htonl(INADDR_LOOPBACK)}};
 	int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), on = 1, reuses = 1;
@@ -128,6 +141,7 @@ int main(int count, char **words) {
 	OF_PROCESS(closed_key);
 	OF_THREAD(in_handler);
 	OF_THREAD(in_handler_after_tiles);
+	OF_PROCESS(signalled);
 	OF_PROCESS(fast_open_listener);
 	OF_THREAD(trapped_clock);
 	OF_THREAD(trapped_cpuid);
