@@ -17,7 +17,7 @@ func newSetter(t *testing.T, habit string) *rig {
 
 func TestSettingsAreCarried(t *testing.T) {
 	for habit := range strings.FieldsSeq(`forced_bypass bypass_until_exec branches advised_huge_pages key_after_code
-		in_handler in_handler_after_tiles signalled fast_open_listener`) {
+		in_handler in_handler_after_tiles signalled fast_open_listener at_soft_limit`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newSetter(t, habit)
 			for _, aborts := range []bool{false, true, false} {
@@ -34,6 +34,7 @@ func TestSettingsThatCannotBeCarriedAreFoundBeforeTheFreeze(t *testing.T) {
 	for habit, reason := range map[string]string{
 		"key_before_code":  "execute-only",
 		"closed_key":       "closed protection key",
+		"at_hard_limit":    "hard limit of 64 descriptors",
 		"trapped_clock":    "RDTSC",
 		"trapped_cpuid":    "CPUID",
 		"ports":            "I/O ports",

@@ -54,6 +54,8 @@ type brakeNote struct {
 	// EOFs are the masters of pseudo-terminals whose end-of-file character the dump takes.
 	EOFs  []int         `json:",omitempty"`
 	Stops []waitingStop `json:",omitempty"`
+	// Limit is set if it had too few descriptors left for the dump.
+	Limit *raisedLimit `json:",omitempty"`
 }
 
 // A usedSocket has the options that a dump changes.
@@ -95,7 +97,7 @@ func (b *brake) merge(n brakeNote) {
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
 		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
-		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...),
+		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...), cmp.Or(n.Limit, old.Limit),
 	}
 }
 
@@ -287,20 +289,18 @@ func (b *brake) save(pid int, s status) error {
 }
 
 // noteDescriptors follows settleDescriptors.
-func (b *brake) noteDescriptors(tree Tree) (err error) {
-	const most = 8 // that CRIU has open in a process
+func (b *brake) noteDescriptors(tree Tree) error {
+	const most = 2 * dumpsDescriptors
 	for _, p := range tree.still {
-		n := brakeNote{PID: p.pid}
-		for fd, open := 0, p.descriptors; len(n.Free) < most; fd++ {
-			if len(open) > 0 && open[0].number == fd {
-				open = open[1:]
-			} else {
-				n.Free = append(n.Free, fd)
-			}
+		free := freeNumbers(p.descriptors, most)
+		if err := b.note(brakeNote{PID: p.pid, Free: free}); err != nil {
+			return err
 		}
-		err = cmp.Or(err, b.note(n))
+		if err := b.makeRoom(p.pid, slices.Max(free)); err != nil {
+			return fmt.Errorf("raise the limit on the descriptors of process %q: %w", p.name, err)
+		}
 	}
-	return err
+	return nil
 }
 
 // noteSockets does so for those that CRIU is shown.
@@ -348,6 +348,9 @@ func (b *brake) hide(tree Tree, images Images) error {
 			return errors.New("CRIU's images lack a process's signals")
 		}
 		n := b.noted(pid)
+		if err := n.Limit.hideIn(&entry); err != nil {
+			return err
+		}
 		if a, old := entry.Tc.Sigactions[unix.SIGTRAP-1], n.Trap; old != nil {
 			*entry.Tc.BlkSigset |= n.Saved.Unblocked
 			a.Sigaction, a.Flags, a.Restorer, a.Mask = &old.Handler, &old.Flags, &old.Restorer, &old.Mask
@@ -400,6 +403,7 @@ func (n *brakeNote) mend(root int, continued bool) (err error) {
 	} else {
 		err = n.restore(root)
 	}
+	err = errors.Join(err, n.Limit.lower(n.PID))
 	if err != nil || n.Trap == nil {
 		return err
 	}

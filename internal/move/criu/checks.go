@@ -39,6 +39,7 @@ type check struct {
 var checks = []check{
 	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere"},
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
+	{at: running, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
 	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
 	{at: paused, tree: checkProcessorState},
 	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere"},

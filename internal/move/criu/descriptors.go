@@ -298,11 +298,15 @@ func (s *descriptors) add(fd, process, theirs int) error {
 	return s.addOptions(fd, process, theirs)
 }
 
-// checkNoPackets fails if a socket has unread data, and is not of a kind whose queue is carried.
+// checkNoPackets fails if a socket has unread data, and is not of a kind whose queue is carried. CRIU itself refuses a
+// netlink socket's, and by now that has been given its linkNews back.
 func checkNoPackets(fd, kind int) error {
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
-	protocol, unasked := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
-	if err := cmp.Or(err, unasked); err != nil || family == unix.AF_UNIX || kind == unix.SOCK_STREAM || kind == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP {
+	if err != nil || family == unix.AF_UNIX || family == unix.AF_NETLINK || kind == unix.SOCK_STREAM {
+		return os.NewSyscallError("getsockopt", err)
+	}
+	protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
+	if err != nil || kind == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP {
 		return os.NewSyscallError("getsockopt", err)
 	}
 	unread, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)

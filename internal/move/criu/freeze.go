@@ -101,6 +101,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	if err != nil {
 		return fmt.Errorf("name the task's deleted files: %w", err)
 	}
+	found.LinkNews = h.linkNews
 	found.Services, found.Ghosts, found.Rings = h.services, ghosts, f.memory[i].rings
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
@@ -127,7 +128,21 @@ type holding struct {
 	dumped      chan struct{} // closed once CRIU has let go
 	connections []taken
 	services    []service
+	linkNews    []linkNews
 	reconnect   func() error
+}
+
+// empty takes from a tree's sockets what CRIU would refuse. Whatever its error, reconnect undoes it.
+func (h *holding) empty(tree Tree) (err error) {
+	var connect, putBack func() error
+	h.services, connect, err = disconnectServices(tree)
+	h.reconnect = connect
+	if err != nil {
+		return err
+	}
+	h.linkNews, putBack, err = takeLinkNews(tree)
+	h.reconnect = func() error { return errors.Join(connect(), putBack()) }
+	return err
 }
 
 // hold does all that must come between a tree's last instruction and its dump.
@@ -153,8 +168,7 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 		} else if err := cmp.Or(f.check(f.task, []Tree{*tree}, held), tree.brake.noteTerminals(*tree), tree.brake.noteSockets(*tree)); err != nil {
 			return err
 		}
-		h.services, h.reconnect, err = disconnectServices(*tree)
-		return err
+		return h.empty(*tree)
 	}); err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"perch.example/perch/internal/linux/trace"
 )
@@ -32,6 +34,7 @@ type omitted struct {
 	Ghosts      []ghost       `json:"ghosts,omitempty"`
 	CgroupFiles []string      `json:"cgroup_files,omitempty"`
 	Databases   databases     `json:"databases,omitzero"`
+	LinkNews    []linkNews    `json:"link_news,omitempty"`
 	Vectors     []vectorSum   `json:"vectors,omitempty"` // which a target only compares
 
 	late []lateAlarm // at the target
@@ -75,6 +78,14 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 
 // complete gives a restored tree all but its services, and finds its sleepers. If there are datagrams, it runs in the task's network namespace.
 func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
+	ids, err := tree.ids(false)
+	if err != nil {
+		return err
+	}
+	return withSpareDescriptors(slices.Collect(maps.Values(ids)), func() error { return o.give(tree, lacking) })
+}
+
+func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	ids, err := tree.ids(len(o.Sleeps)+len(o.Affinities) > 0)
 	var source sourceClock
 	if err == nil && o.Clocks != nil {

@@ -352,9 +352,12 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 	if err := p.applyRules(t); err != nil {
 		return err
 	}
-	for _, tree := range p.trees {
+	for i, tree := range p.trees {
 		if err := dropNetworkNews(tree); err != nil {
 			return err
+		}
+		if err := giveLinkNews(tree, found[i].LinkNews); err != nil {
+			return fmt.Errorf("restore a netlink socket's unread message: %w", err)
 		}
 	}
 	stamp.At("target: completed")

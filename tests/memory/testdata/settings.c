@@ -8,9 +8,11 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/eventfd.h>
 #include <sys/io.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -119,6 +121,26 @@ static int fast_open_listener(void) {
 		!connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&at, sizeof at) && accept(listener, 0, 0) >= 0;
 }
 
+static int out_of_descriptors(rlim_t hard) {
+	struct rlimit own = {64, hard}, now;
+	int comm = open("/proc/self/comm", O_WRONLY), tokens = eventfd(1, EFD_SEMAPHORE), pair[2]; // which a restore replaces
+	if (socketpair(AF_UNIX, SOCK_STREAM, 0, pair) || setrlimit(RLIMIT_NOFILE, &own)) return 0;
+	memset(sbrk(8 << 20), 1, 8 << 20); // To copy that ahead takes a descriptor too.
+	while (dup(0) >= 0) {}
+	if (write(comm, "ready", 5) < 0) abort();
+	while (sigwaitinfo(&moved, 0) < 0) {}
+	int kept = dup(0) < 0 && !getrlimit(RLIMIT_NOFILE, &now) && !memcmp(&now, &own, sizeof own);
+	return close(tokens), kept;
+}
+
+static int at_soft_limit(void) { return out_of_descriptors(128); }
+
+static int at_hard_limit(void) {
+	struct rlimit limit = {64, 64};
+	setrlimit(RLIMIT_NOFILE, &limit), limit.rlim_max++;
+	return setrlimit(RLIMIT_NOFILE, &limit) && out_of_descriptors(64); // With CAP_SYS_RESOURCE it would move.
+}
+
 static int trapped_clock(void) { return stays(!prctl(PR_SET_TSC, PR_TSC_SIGSEGV)); }
 static int trapped_cpuid(void) { return stays(!syscall(SYS_arch_prctl, 0x1012 /* ARCH_SET_CPUID */, 0)); }
 static int ports(void) { return stays(!ioperm(0x80, 1, 1)); }
@@ -143,6 +165,8 @@ int main(int count, char **words) {
 	OF_THREAD(in_handler_after_tiles);
 	OF_PROCESS(signalled);
 	OF_PROCESS(fast_open_listener);
+	OF_PROCESS(at_soft_limit);
+	OF_PROCESS(at_hard_limit);
 	OF_THREAD(trapped_clock);
 	OF_THREAD(trapped_cpuid);
 	OF_THREAD(ports);
