@@ -15,6 +15,16 @@
 
 **What was done.** 2b2ad582, which gave connections their names back with yet more visits, was reverted. That leaves the middle column.
 
-**Still open.** One visit for each process, with descriptors passed in batches, should remove most of the cost. That was not attempted.
+**Fix.** Connections of one kind and one server are made in batches of 128. A batch takes one visit for the server's `listen`, one for each client process, and one for each holder.
+In a visit the process takes all the descriptors from one message, and makes its calls from a list without stopping. Epoll sets get their watches back in one list too, where each had had a visit.
 
-**Test.** The script of this name. With `ALONE=1` it shows what the revert mended.
+These are single runs of the script on four shared cores, with the names restored as well:
+
+| Task | The move | The same with socket pairs |
+|---|---|---|
+| 1,000 between two processes | 1.5 s and 1.7 s | 1.1 s and 1.3 s |
+| 3,000 within one process | 3.4 s | 2.4 s |
+
+So a connection costs about 0.4 ms, where it cost 15. Most of that is the mover's own calls to copy each socket's settings.
+
+**Test.** The script of this name, and `TestUnixConnectionsKeepTheirNames`, whose 150 connections fill more than one batch.

@@ -14,9 +14,9 @@ The refusal of a connection from another user is gone.
 
 **Cost.** A visit to each holder of such a connection, in the freeze. An earlier release as the target ignores the new field, so a connection from another user comes with a stream at which that fails. Another user's connection that has yet to be accepted ends the freeze.
 
-**What is left.** The note holds a process, and not its number, so one that has ended cannot be named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.
-CRIU's source also showed that an accepted connection loses its listener's name, which only that listener could give it again (`unix-connection-loses-its-listeners-name`, `TestAnAcceptedUnixConnectionKeepsItsName`).
+**What is left.** A process that has ended, or has given up that user for good, is not named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.
 
 **An attempt at the name, which was undone.** 2b2ad582 made each connection through the restored listener, whose backlog was one connection meanwhile. That kept the name wherever the listener was open and free.
 It cost one more visit for each connection, and five for one within a process, which had needed none. A task with 3,000 of those, which had moved in 2.7 s, [could no longer move](many-unix-connections-lengthen-the-freeze.md), which is worse than a lost name.
 The extra visit gives the listener its backlog and credentials back, so it cannot just be left out. Try again once visits are made for each process, and not for each connection.
+That has since [been done](unix-connection-loses-its-listeners-name.md).

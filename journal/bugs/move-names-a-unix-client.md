@@ -8,6 +8,6 @@
 
 **Fix.** The source says which end had a name. An older target ignores that.
 
-**Still open:** the accepted end has that abstract name, and not its real listener's (`move-renames-a-unix-connection`).
+The accepted end then had that abstract name, until it was [given its real listener's](unix-connection-loses-its-listeners-name.md).
 
 **Test.** `move-names-a-unix-client`. **Cost.** One call for each Unix socket in the freeze.

@@ -51,10 +51,6 @@ func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
 	newKeeper(t, "ended_maker").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
-func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
-	newKeeper(t, "accepted_name").expectLost("unix-connection-loses-its-listeners-name")
-}
-
 func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
 	r := newKeeper(t, "old_ring")
 	err := r.tryMove(new(move))

@@ -30,6 +30,29 @@ func TestSettingsAreCarried(t *testing.T) {
 	}
 }
 
+func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
+	r := newKeeper(t, "accepted_name")
+	if err := r.tryMove(new(move)); err != nil {
+		t.Fatal(err)
+	}
+	r.expectKept()
+}
+
+// These have no aborted move, since the rig's copies share their files.
+func TestUnixConnectionsKeepTheirNames(t *testing.T) {
+	for habit := range strings.FieldsSeq("path_names relative_names names_in_chroot abstract_names closed_path_names closed_abstract_names names_and_queue") {
+		t.Run(habit, func(t *testing.T) {
+			r := newSetter(t, habit)
+			for range 3 {
+				if err := r.tryMove(new(move)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.expectKept()
+		})
+	}
+}
+
 func TestSettingsThatCannotBeCarriedAreFoundBeforeTheFreeze(t *testing.T) {
 	for habit, reason := range map[string]string{
 		"key_before_code":  "execute-only",

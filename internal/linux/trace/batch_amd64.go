@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/base/spare"
 )
 
 // This file has a thread make many calls by itself, since under a tracer each costs two stops.
@@ -50,30 +48,34 @@ func (c *Caller) InsertAll(at uint64, calls []Call) error {
 	)
 }
 
-// Batch has a stopped process make some calls, and leaves it stopped. It is killed if anything fails, so this is not for a
-// task's only copy. Its security policy may forbid new code, so that goes where OpenIn's does.
+// VisitCopy is Visit for a process that is killed if its visitor is, so this is not for a task's only copy. Its security
+// policy may forbid new code, so that goes where OpenIn's does.
+func VisitCopy(pid int, f func(Copy) error) error {
+	return enter(pid, unix.PTRACE_O_EXITKILL, func(*guest) code { return batchCode }, func(g *guest) error { return f(g) })
+}
+
+// Batch has such a process make some calls.
 func Batch(pid int, calls []Call) error {
-	return spare.Thread(func() error {
-		t, err := seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP|unix.PTRACE_O_EXITKILL)
-		if err != nil {
-			return err
-		}
-		d := &detour{Caller: Caller{thread: t}}
-		if d.stop, err = t.Wait(); err != nil {
-			return err
-		} else if err := d.divert(func() []byte { return batchCode }); err != nil {
-			return err
-		}
-		list, err := d.Call(unix.SYS_MMAP, 0, listSize(calls), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-		if err != nil {
-			return err
-		} else if err := d.runBatch(uint64(d.at), list, calls); err != nil {
-			return err
-		} else if _, err := d.Call(unix.SYS_MUNMAP, list, listSize(calls)); err != nil { // with which the signal passes
-			return err
-		}
-		return d.end()
-	})
+	return VisitCopy(pid, func(c Copy) error { return c.CallAll(nil, calls) })
+}
+
+func (g *guest) CallAll(data any, calls []Call) error {
+	if data != nil {
+		return g.with(data, func() error {
+			placed := make([]Call, len(calls))
+			for i, c := range calls {
+				placed[i] = g.placeData(c)
+			}
+			return g.CallAll(nil, placed)
+		})
+	}
+	list, err := g.Call(unix.SYS_MMAP, 0, listSize(calls), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return err
+	}
+	failure := g.runBatch(uint64(g.at), list, calls)
+	_, err = g.Call(unix.SYS_MUNMAP, list, listSize(calls)) // The code's signal passes with this.
+	return errors.Join(failure, err)
 }
 
 // Call makes one at the start of the code.

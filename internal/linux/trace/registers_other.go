@@ -32,6 +32,9 @@ func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsup
 // Visit needs x86-64.
 func Visit(int, func(Guest) error) error { return ErrUnfit }
 
+// VisitCopy needs x86-64.
+func VisitCopy(int, func(Copy) error) error { return ErrUnfit }
+
 // Batch needs x86-64.
 func Batch(int, []Call) error { return errors.ErrUnsupported }
 

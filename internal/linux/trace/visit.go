@@ -17,6 +17,15 @@ type Guest interface {
 	InUserNamespace(f func(Guest)) error
 }
 
+// A Copy is a [Guest] that can make many calls without stopping at each.
+type Copy interface {
+	Guest
+	// CallAll makes some calls in order, until one fails. data is as for CallWith, or nil.
+	CallAll(data any, calls []Call) error
+	// ReceiveAll is Receive for as many of some descriptors as fit, from the first on. That is at least one.
+	ReceiveAll(ours []int) (theirs []uint64, err error)
+}
+
 // Data stands for the address of that copy. An offset may be added.
 const Data = 1 << 62
 

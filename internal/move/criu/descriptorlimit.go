@@ -3,10 +3,12 @@ package criu
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -139,4 +141,18 @@ func checkRoomForDump(tree Tree) error {
 		}
 	}
 	return nil
+}
+
+// countFreeDescriptors returns how many more a stopped process may open. Unlike prlimit, it works while that has taken another user.
+func countFreeDescriptors(pid int) (int, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	limits, err := process.Limits()
+	if err != nil {
+		return 0, err
+	}
+	open, err := listNumbers(descriptorsDir(pid))
+	return int(min(limits.OpenFiles, math.MaxInt32)) - len(open), err
 }

@@ -1,8 +1,8 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -23,9 +23,12 @@ func (h heldFD) in(ids map[int]int) descriptor { return descriptor{pid: ids[h.Pr
 
 func (all *holders) add(d descriptor) error {
 	info, err := d.info()
-	flags, unread := descriptorFlags(info)
+	if err != nil {
+		return err
+	}
+	flags, err := descriptorFlags(info)
 	*all = append(*all, heldFD{d.process.ownID, d.number, flags})
-	return cmp.Or(err, unread)
+	return err
 }
 
 // openings sorts descriptors by their open files.
@@ -43,16 +46,58 @@ func (o *openings) add(d descriptor) error {
 }
 
 // give puts one of the caller's open files in their place.
-func (all holders) give(ids map[int]int, ours int) (err error) {
-	for _, h := range all {
-		err = cmp.Or(err, unix.SetNonblock(ours, h.Flags&unix.O_NONBLOCK != 0), trace.Visit(ids[h.Process], func(g trace.Guest) error {
-			return lend(g, ours, func(theirs uint64) error {
-				_, err := g.Call(unix.SYS_DUP3, theirs, uint64(h.FD), h.Flags&unix.O_CLOEXEC)
-				return err
-			})
-		}))
+func (all holders) give(ids map[int]int, ours int) error {
+	return giveAll(ids, []replacement{{all, ours}})
+}
+
+// A replacement is one of the caller's open files, and the descriptors that are to have it.
+type replacement struct {
+	holders holders
+	ours    int
+}
+
+// giveAll visits each process once, since a visit costs as much as some hundred calls.
+func giveAll(ids map[int]int, all []replacement) error {
+	files, places := map[int][]int{}, map[int]holders{} // by process
+	for _, r := range all {
+		for _, h := range r.holders {
+			if err := unix.SetNonblock(r.ours, h.Flags&unix.O_NONBLOCK != 0); err != nil {
+				return os.NewSyscallError("fcntl", err)
+			}
+			files[h.Process] = append(files[h.Process], r.ours)
+			places[h.Process] = append(places[h.Process], h)
+		}
 	}
-	return err
+	for process, held := range places {
+		err := trace.VisitCopy(ids[process], func(c trace.Copy) error {
+			return lendAll(c, files[process], nil, func(i int, theirs uint64) trace.Call {
+				return trace.NewCall(unix.SYS_DUP3, theirs, uint64(held[i].FD), held[i].Flags&unix.O_CLOEXEC)
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lendAll has a process make one call with a copy of each of some descriptors, in order. data is as for CallAll.
+func lendAll(to trace.Copy, ours []int, data any, call func(i int, theirs uint64) trace.Call) error {
+	for done := 0; done < len(ours); {
+		theirs, err := to.ReceiveAll(ours[done:])
+		if err != nil {
+			return err
+		}
+		var calls []trace.Call
+		for i, fd := range theirs {
+			calls = append(calls, call(done+i, fd), trace.NewCall(unix.SYS_CLOSE, fd))
+		}
+		if err := to.CallAll(data, calls); err != nil {
+			return err
+		}
+		done += len(theirs)
+	}
+	return nil
 }
 
 // keepWatched runs replace, and adds the new files to the epoll sets that had the old ones.
@@ -60,34 +105,53 @@ func (all holders) keepWatched(tree Tree, ids map[int]int, replace func() error)
 	if len(all) == 0 {
 		return nil
 	}
-	watches, err := allWatches(tree)
+	before, err := allWatches(tree)
+	if err != nil {
+		return err
+	}
+	held := map[descriptor]bool{}
+	for _, h := range all {
+		held[h.in(ids)] = true
+	}
 	lacking := 0
-	for set, members := range watches {
+	for set, members := range before {
 		lacking += len(members)
-		watches[set] = slices.DeleteFunc(members, func(w watch) bool {
-			held := func(h heldFD) bool { return ids[h.Process] == set.pid && h.FD == int(w.number) }
-			return !slices.ContainsFunc(all, held) || !set.watches(descriptor{number: int(w.number)}, 0)
+		before[set] = slices.DeleteFunc(members, func(w watch) bool {
+			return !held[descriptor{pid: set.pid, number: int(w.number)}] || !set.has(w)
 		})
 	}
-	if err == nil {
-		err = replace()
+	if err := replace(); err != nil {
+		return err
 	}
-	for set, members := range watches {
-		for i := 0; i < len(members) && err == nil; i++ {
-			if w := members[i]; !set.watches(descriptor{number: int(w.number)}, 0) { // or another descriptor of the set has served
-				err = trace.Batch(set.pid, []trace.Call{w.call(uint64(set.number), unix.EPOLL_CTL_ADD)})
+	for set, members := range before {
+		var calls []trace.Call
+		for _, w := range members {
+			if !set.has(w) { // Or another descriptor of the set has served.
+				calls = append(calls, w.call(uint64(set.number), unix.EPOLL_CTL_ADD))
 			}
 		}
+		if len(calls) == 0 {
+			continue
+		}
+		if err := trace.Batch(set.pid, calls); err != nil {
+			return err
+		}
 	}
-	watches, unread := allWatches(tree)
-	for _, members := range watches {
+	after, err := allWatches(tree)
+	if err != nil {
+		return err
+	}
+	for _, members := range after {
 		lacking -= len(members)
 	}
-	if err = cmp.Or(err, unread); err == nil && lacking != 0 {
+	if lacking != 0 {
 		return errors.New("an epoll set watches it by a descriptor that has been closed")
 	}
-	return err
+	return nil
 }
+
+// has reports whether an epoll set watches the file that its process now has under a watch's number.
+func (d descriptor) has(w watch) bool { return d.watches(descriptor{number: int(w.number)}, 0) }
 
 func allWatches(tree Tree) (map[descriptor][]watch, error) {
 	all := map[descriptor][]watch{}

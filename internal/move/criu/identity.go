@@ -2,6 +2,7 @@ package criu
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"os"
 
@@ -87,31 +88,53 @@ func (b bearer) as(g trace.Guest, i identity, f func() error) (err error) {
 	return err
 }
 
-// improvesOn reports whether act would come nearer to it than another does.
-func (i identity) improvesOn(other identity, ids map[int]int) (bool, error) {
-	if !i.isUserOf(other) {
+// A cast finds, once for each identity, the restored process that can bear it.
+type cast struct {
+	ids     map[int]int
+	bearers map[string]*bearer
+}
+
+func (i identity) key() string { return fmt.Sprint(i.Process, i.User, i.Group, i.Groups) }
+
+func (c cast) bearer(i identity) (b *bearer, err error) {
+	b, known := c.bearers[i.key()]
+	if !known {
+		if b, err = i.bearer(c.ids); err == nil {
+			c.bearers[i.key()] = b
+		}
+	}
+	return b, err
+}
+
+// improves reports whether act would come nearer to an identity than another does.
+func (c cast) improves(wants, has identity) (bool, error) {
+	if !wants.isUserOf(has) {
 		return true, nil
-	} else if i.Process == other.Process {
+	}
+	if wants.Process == has.Process {
 		return false, nil
 	}
-	b, err := i.bearer(ids)
+	b, err := c.bearer(wants)
 	return b != nil, err
 }
 
 // An actor makes the calls that note an identity. Its descriptors are the caller's.
 type actor interface {
-	pair(kind int, made *[2]int) error
-	listen(fd, backlog int) error
-	// connect takes an abstract name.
-	connect(fd int, name string) error
+	// pairs returns connected sockets, two by two. After an error it returns those that it has made.
+	pairs(kind, count int) ([]int, error)
+	listen(fds []int, backlog int) error
+	// connect connects some sockets, in order.
+	connect(fds []int, to unixTarget) error
 }
 
-// act lends f its stopped process or, failing that, a thread with its credentials in a socket's namespace.
-func (i identity) act(ids map[int]int, socket int, f func(actor) error) error {
-	if b, err := i.bearer(ids); err != nil {
+// act lends f an identity's stopped process or, failing that, a thread with its credentials in a socket's namespace.
+func (c cast) act(i identity, socket int, f func(actor) error) error {
+	b, err := c.bearer(i)
+	if err != nil {
 		return err
-	} else if b != nil {
-		return trace.Visit(b.pid, func(g trace.Guest) error {
+	}
+	if b != nil {
+		return trace.VisitCopy(b.pid, func(g trace.Copy) error {
 			return b.as(g, i, func() error { return f(guestActor{g, b.pid}) })
 		})
 	}
@@ -121,7 +144,10 @@ func (i identity) act(ids map[int]int, socket int, f func(actor) error) error {
 	}
 	defer func() { _, _ = unix.Close(namespace), unix.Prctl(unix.PR_SET_DUMPABLE, 1, 0, 0, 0) }() // which any thread's change of user clears
 	return spare.Thread(func() error {
-		if err := cmp.Or(unix.Setns(namespace, unix.CLONE_NEWNET), i.assume()); err != nil {
+		if err := unix.Setns(namespace, unix.CLONE_NEWNET); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		if err := i.assume(); err != nil {
 			return err
 		}
 		return f(ownActor{})
@@ -148,58 +174,116 @@ func (i identity) assume() error {
 
 type ownActor struct{}
 
-func (ownActor) pair(kind int, made *[2]int) error {
-	pair, err := unix.Socketpair(unix.AF_UNIX, kind, 0)
-	if err == nil {
-		*made = pair
+func (ownActor) pairs(kind, count int) (made []int, _ error) {
+	for range count {
+		pair, err := unix.Socketpair(unix.AF_UNIX, kind, 0)
+		if err != nil {
+			return made, os.NewSyscallError("socketpair", err)
+		}
+		made = append(made, pair[:]...)
 	}
-	return os.NewSyscallError("socketpair", err)
+	return made, nil
 }
 
-func (ownActor) listen(fd, backlog int) error { return unix.Listen(fd, backlog) }
+func (ownActor) listen(fds []int, backlog int) error {
+	for _, fd := range fds {
+		if err := unix.Listen(fd, backlog); err != nil {
+			return os.NewSyscallError("listen", err)
+		}
+	}
+	return nil
+}
 
-func (ownActor) connect(fd int, name string) error {
-	return unix.Connect(fd, &unix.SockaddrUnix{Name: name})
+func (ownActor) connect(fds []int, to unixTarget) error {
+	name := to.name
+	if !name.isAbstract() {
+		name = name.below(uint64(to.directory))
+	}
+	for _, fd := range fds {
+		if err := name.call(unix.SYS_CONNECT, fd); err != nil {
+			return os.NewSyscallError("connect", err)
+		}
+	}
+	return nil
 }
 
 type guestActor struct {
-	trace.Guest
+	trace.Copy
 	pid int
 }
 
-func (g guestActor) pair(kind int, made *[2]int) error {
+func (g guestActor) pairs(kind, count int) (made []int, _ error) {
 	process, err := openPidfd(g.pid)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer process.close()
-	var theirs [2]int32
-	if _, err := g.CallWith(&theirs, unix.SYS_SOCKETPAIR, unix.AF_UNIX, uint64(kind), 0, trace.Data); err != nil {
-		return err
+	room, err := countFreeDescriptors(g.pid)
+	if err != nil {
+		return nil, err
 	}
-	for i := 0; i < len(theirs) && err == nil; i++ {
-		if made[i], err = process.take(int(theirs[i])); err == nil {
-			_, err = g.Call(unix.SYS_CLOSE, uint64(theirs[i]))
+	for len(made) < 2*count {
+		theirs := make([]int32, 2*min(count-len(made)/2, max(room/2, 1)))
+		var opening, closing []trace.Call
+		for i := uint64(0); i < uint64(len(theirs)); i += 2 {
+			opening = append(opening, trace.NewCall(unix.SYS_SOCKETPAIR, unix.AF_UNIX, uint64(kind), 0, trace.Data+4*i))
+		}
+		if err := g.CallAll(theirs, opening); err != nil {
+			return made, err
+		}
+		for _, number := range theirs {
+			fd, err := process.take(int(number))
+			if err != nil {
+				return made, err
+			}
+			made = append(made, fd)
+			closing = append(closing, trace.NewCall(unix.SYS_CLOSE, uint64(number)))
+		}
+		if err := g.CallAll(nil, closing); err != nil {
+			return made, err
 		}
 	}
-	return err
+	return made, nil
 }
 
-func (g guestActor) listen(fd, backlog int) error {
-	return lend(g, fd, func(theirs uint64) error {
-		_, err := g.Call(unix.SYS_LISTEN, theirs, uint64(backlog))
-		return err
+func (g guestActor) listen(fds []int, backlog int) error {
+	return lendAll(g, fds, nil, func(_ int, theirs uint64) trace.Call { return trace.NewCall(unix.SYS_LISTEN, theirs, uint64(backlog)) })
+}
+
+func (g guestActor) connect(fds []int, to unixTarget) error {
+	connect := func(name rawName) error {
+		address, size := name.address()
+		return lendAll(g, fds, &address, func(_ int, theirs uint64) trace.Call {
+			return trace.NewCall(unix.SYS_CONNECT, theirs, trace.Data, size)
+		})
+	}
+	if to.name.isAbstract() {
+		return connect(to.name)
+	}
+	return lend(g, to.directory, func(directory uint64) error {
+		// A process may have no /proc, as in a chroot, or may not be allowed back into its working directory.
+		if _, err := os.Lstat(procPath(g.pid, "root/proc/self")); err == nil {
+			return connect(to.name.below(directory))
+		}
+		return g.within(directory, func() error { return connect(to.name) })
 	})
 }
 
-func (g guestActor) connect(fd int, name string) error {
-	to := struct {
-		Family uint16
-		Name   [108]byte
-	}{Family: unix.AF_UNIX}
-	copy(to.Name[1:], name[1:])
-	return lend(g, fd, func(theirs uint64) error {
-		_, err := g.CallWith(&to, unix.SYS_CONNECT, theirs, trace.Data, uint64(2+len(name)))
+// within runs f while the process works in a directory of which it has a descriptor.
+func (g guestActor) within(directory uint64, f func() error) error {
+	own, err := os.OpenFile(procPath(g.pid, "cwd"), unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = own.Close() }()
+	if _, err := g.Call(unix.SYS_FCHDIR, directory); err != nil {
+		return err
+	}
+	if err := f(); err != nil {
+		return err
+	}
+	return lend(g, int(own.Fd()), func(theirs uint64) error {
+		_, err := g.Call(unix.SYS_FCHDIR, theirs)
 		return err
 	})
 }

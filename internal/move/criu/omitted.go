@@ -143,7 +143,7 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		return fmt.Errorf("restore a file that was made with O_TMPFILE: %w", err)
 	}
 	if err := restorePeers(tree, ids, o.Peers); err != nil {
-		return fmt.Errorf("restore what SO_PEERCRED says of a Unix socket: %w", err)
+		return fmt.Errorf("restore the names and peers of Unix connections: %w", err)
 	}
 	if err := o.completeListeners(ids); err != nil {
 		return err

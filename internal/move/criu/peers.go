@@ -1,10 +1,9 @@
 package criu
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"unsafe"
@@ -14,8 +13,9 @@ import (
 	"perch.example/perch/internal/linux/hidden"
 )
 
-// SO_PEERCRED names whoever made a connection, and after CRIU's restore that is root, in any of its holders. No call changes
-// it. So a connection that names another than it did is made once more.
+// SO_PEERCRED names whoever made a connection, and after CRIU's restore that is root, in any of its holders. CRIU also
+// restores every connection as a pair without names. No call changes the first, and only a listener can give its name to a
+// connection. So one that differs in either is made once more. This file finds those, and peers_remake.go makes them.
 
 // A unixPeer is what one descriptor of a socket says of it. A listener names itself, as it will to its clients.
 type unixPeer struct {
@@ -23,8 +23,8 @@ type unixPeer struct {
 	Peer        identity
 	// Named tells the end of a connection that was accepted.
 	Named bool `json:",omitempty"`
-
-	foreign bool // it was accepted from another user than its own or root
+	// Name and PeerName are those of a connection's ends. A source of 0.6 sends neither.
+	Name, PeerName rawName `json:",omitempty"`
 }
 
 // readPeer returns nil for a socket that names nobody. ownIDs has those of a tree's processes.
@@ -51,7 +51,10 @@ func eachPeer(tree Tree, visit func(descriptor, identity) error) error {
 		ownIDs[pid] = s.ownID
 		return nil
 	})
-	return cmp.Or(err, eachDescriptor(tree, func(d descriptor) error {
+	if err != nil {
+		return err
+	}
+	return eachDescriptor(tree, func(d descriptor) error {
 		if !d.isSocket() {
 			return nil
 		}
@@ -62,7 +65,7 @@ func eachPeer(tree Tree, visit func(descriptor, identity) error) error {
 			}
 			return visit(d, *peer)
 		})
-	}))
+	})
 }
 
 func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
@@ -71,19 +74,51 @@ func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
 		if seen[d.name] {
 			return nil
 		}
+		seen[d.name] = true
 		return d.borrow(func(fd int) error {
-			var own unix.Stat_t
-			err := unix.Fstat(fd, &own)
-			_, unconnected := unix.Getpeername(fd)
-			named := unixName(unix.Getsockname(fd)) != ""
-			foreign := peer.User != 0 && peer.User != own.Uid && unconnected == nil && named
-			if all, seen[d.name] = append(all, unixPeer{d.process.ownID, d.number, peer, named, foreign}), true; err != nil || own.Uid == 0 {
-				return os.NewSyscallError("fstat", err)
+			found := unixPeer{Process: d.process.ownID, FD: d.number, Peer: peer, Named: unixName(unix.Getsockname(fd)) != ""}
+			socket, err := readUnixSocket(fd)
+			if err != nil {
+				return err
+			}
+			if socket.kind != unix.SOCK_DGRAM && !socket.listens {
+				found.Name, found.PeerName = socket.ownName, socket.peerName
+			}
+			all = append(all, found)
+			if socket.owner.Uid == 0 {
+				return nil
 			}
 			return checkAccepted(subject{d, view, nil}, fd)
 		})
 	})
 	return all, err
+}
+
+// A unixSocket is what calls tell of one.
+type unixSocket struct {
+	kind              int
+	listens           bool
+	ownName, peerName rawName
+	owner             unix.Ucred // without a process
+}
+
+func readUnixSocket(fd int) (s unixSocket, err error) {
+	var file unix.Stat_t
+	if err := unix.Fstat(fd, &file); err != nil {
+		return s, os.NewSyscallError("fstat", err)
+	}
+	s.owner = unix.Ucred{Uid: file.Uid, Gid: file.Gid}
+	if s.kind, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); err != nil {
+		return s, os.NewSyscallError("getsockopt", err)
+	}
+	if _, s.listens, err = changed(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN, 0); err != nil {
+		return s, err
+	}
+	if s.ownName, err = readName(unix.SYS_GETSOCKNAME, fd); err != nil {
+		return s, err
+	}
+	s.peerName, err = readName(unix.SYS_GETPEERNAME, fd)
+	return s, err
 }
 
 var errUnaccepted = errors.New("a Unix connection has yet to be accepted, and after a move would seem to be root's")
@@ -102,11 +137,22 @@ func checkAccepted(s subject, fd int) error {
 // A unixEnd is a restored socket.
 type unixEnd struct {
 	descriptor
+	unixSocket
 	hidden.UnixState
 	holders holders
-	// wants is whom it named at the source.
-	has, wants identity
-	wasNamed   bool
+	// has is whom it names, and was what it said at the source.
+	has identity
+	was unixPeer
+	// mustListen says that it is a listener which does not name whom it should, or has been lent to make connections.
+	mustListen bool
+	// seen says that its UnixState has been read.
+	seen bool
+}
+
+// lacksNames reports whether it has lost its own, or its peer's.
+func (e *unixEnd) lacksNames() bool {
+	lost := func(was, is rawName) bool { return len(was) > 0 && !bytes.Equal(was, is) }
+	return lost(e.was.Name, e.ownName) || lost(e.was.PeerName, e.peerName)
 }
 
 func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
@@ -117,232 +163,141 @@ func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
 	if err != nil {
 		return err
 	}
-	var pairs []unixPair
+	r := &remaker{cast: cast{ids, map[string]*bearer{}}, view: &hiddenView{tree: tree}, listeners: map[string]*unixEnd{}}
+	defer r.paths.close()
+	pairs, err := r.choose(ends)
+	if err != nil {
+		return err
+	}
+	var accepted []*unixConnection
+	for _, p := range pairs {
+		accepted = append(accepted, r.plan(p))
+	}
+	defer r.closeWaiting()
+	if err := r.takeWaiting(accepted, ends); err != nil {
+		return err
+	}
 	var replaced holders
-	view := &hiddenView{tree: tree}
-	look := func(e *unixEnd) (err error) {
-		e.UnixState, err = view.of(e.pid).File(e.number).Unix()
-		return cmp.Or(view.err, err)
+	for _, c := range slices.Concat(accepted, r.waiting) {
+		for _, s := range c.openSides() {
+			replaced = append(replaced, s.old.holders...)
+		}
+	}
+	if err := replaced.keepWatched(tree, ids, func() error { return r.remake(accepted) }); err != nil {
+		return err
 	}
 	for _, e := range ends {
-		if improves, err := e.wants.improvesOn(e.has, ids); err != nil {
-			return err
-		} else if !improves {
-			continue
-		} else if err := look(e); err != nil {
-			return err
-		}
-		if listens, err := e.listenAgain(ids); err != nil {
-			return err
-		} else if listens {
+		if !e.mustListen {
 			continue
 		}
-		pair := unixPair{e}
-		if other := ends[fmt.Sprintf("socket:[%d]", e.Peer)]; other != nil {
-			pair, err = append(pair, other), cmp.Or(err, look(other))
-			delete(ends, other.name)
-		}
-		if why := pair.checkReplaceable(); why != nil && slices.ContainsFunc(pair, (*unixEnd).namesAnotherUser) {
-			return why
-		} else if why != nil {
-			continue
-		}
-		for _, e := range pair {
-			replaced = append(replaced, e.holders...)
-		}
-		pairs = append(pairs, pair)
-	}
-	return cmp.Or(err, replaced.keepWatched(tree, ids, func() (err error) {
-		for i := 0; i < len(pairs) && err == nil; i++ {
-			err = pairs[i].remake(ids)
-		}
-		return err
-	}))
-}
-
-// findEnds returns those that the source has told of, by their names.
-func findEnds(tree Tree, ids map[int]int, all []unixPeer) (map[string]*unixEnd, error) {
-	found, told := map[string]*unixEnd{}, map[string]*unixEnd{}
-	err := eachPeer(tree, func(d descriptor, peer identity) error {
-		found[d.name] = cmp.Or(found[d.name], &unixEnd{descriptor: d, has: peer})
-		return found[d.name].holders.add(d)
-	})
-	for _, p := range all {
-		name, unread := nameOf(descriptor{pid: ids[p.Process], number: p.FD}.link())
-		if err = cmp.Or(err, unread); found[name] != nil { // or it is a datagram socket that has lost its other end
-			told[name], found[name].wants, found[name].wasNamed = found[name], p.Peer, p.Named
-		}
-	}
-	return told, err
-}
-
-func (e *unixEnd) listenAgain(ids map[int]int) (listens bool, err error) {
-	err = e.borrow(func(fd int) (err error) {
-		if _, listens, err = changed(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN, 0); !listens {
+		if err := r.look(e); err != nil {
 			return err
 		}
-		return e.wants.act(ids, fd, func(a actor) error { return a.listen(fd, e.Backlog) })
-	})
-	return listens, err
-}
-
-// A unixPair has the ends of a connection that are open.
-type unixPair []*unixEnd
-
-func (e *unixEnd) namesAnotherUser() bool { return !e.has.isUserOf(e.wants) }
-
-func (p unixPair) checkReplaceable() (err error) {
-	if len(p) == 1 && !p[0].ShutForReading {
-		return errUnaccepted
-	}
-	for _, e := range p {
-		err = cmp.Or(err, e.borrow(func(fd int) error {
-			if unixName(unix.Getsockname(fd)) != "" {
-				return errors.New("one of a pair of datagram sockets has a name")
-			}
-			return nil
-		}))
-	}
-	return err
-}
-
-func (p unixPair) remake(ids map[int]int) error {
-	if p[0].wasNamed { // since connect takes the first for the client's
-		slices.Reverse(p)
-	}
-	made := [2]int{-1, -1}
-	defer func() { _, _ = unix.Close(made[0]), unix.Close(made[1]) }()
-	if err := p[0].borrow(func(old int) error { return p.connect(ids, old, &made) }); err != nil {
-		return err
-	}
-	for _, step := range []func(i, old int) error{
-		func(i, old int) error { return takeQueue(old, made[1-i]) },
-		func(i, old int) error {
-			if len(p) == 1 { // before that could raise a signal
-				_, made[1] = unix.Close(made[1]), -1
-			}
-			return p[i].copySettings(old, made[i])
-		},
-		func(i, old int) error { return takeOwner(old, made[i]) },
-	} {
-		for i, e := range p {
-			if err := e.borrow(func(old int) error { return step(i, old) }); err != nil {
-				return err
-			}
-		}
-	}
-	for i, e := range p {
-		if err := e.holders.give(ids, made[i]); err != nil {
+		err := e.borrow(func(fd int) error {
+			return r.act(e.was.Peer, fd, func(a actor) error { return a.listen([]int{fd}, e.Backlog) })
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// connect makes ends like an old one, of which each names whom it should.
-func (p unixPair) connect(ids map[int]int, old int, made *[2]int) error {
-	kind, err := unix.GetsockoptInt(old, unix.SOL_SOCKET, unix.SO_TYPE)
-	if kind |= unix.SOCK_CLOEXEC; err != nil {
-		return os.NewSyscallError("getsockopt", err)
+// findEnds returns those that the source has told of.
+func findEnds(tree Tree, ids map[int]int, all []unixPeer) (told []*unixEnd, _ error) {
+	found := map[string]*unixEnd{}
+	err := eachPeer(tree, func(d descriptor, peer identity) error {
+		found[d.name] = cmp.Or(found[d.name], &unixEnd{descriptor: d, has: peer})
+		return found[d.name].holders.add(d)
+	})
+	if err != nil {
+		return nil, err
 	}
-	server, client := p[0].wants, p[len(p)-1].wants
-	if server.Process == client.Process && server.isUserOf(client) {
-		return server.act(ids, old, func(a actor) error { return a.pair(kind, made) })
-	}
-	listener := -1
-	defer func() { _ = unix.Close(listener) }()
-	if err := besideSocket(old, func() (err error) {
-		if listener, err = unix.Socket(unix.AF_UNIX, kind, 0); err == nil {
-			made[0], err = unix.Socket(unix.AF_UNIX, kind|unix.SOCK_NONBLOCK, 0)
-		}
-		return cmp.Or(err, unix.Bind(listener, new(unix.SockaddrUnix))) // to a name of the kernel's choice
-	}); err != nil {
-		return err
-	}
-	// It has room for one connection, so no stranger's can be taken for ours.
-	if err := server.act(ids, old, func(a actor) error { return a.listen(listener, 0) }); err != nil {
-		return err
-	} else if err := client.act(ids, old, func(a actor) error { return a.connect(made[0], unixName(unix.Getsockname(listener))) }); err != nil {
-		return err
-	}
-	made[1], _, err = unix.Accept4(listener, unix.SOCK_CLOEXEC)
-	return os.NewSyscallError("accept", err)
-}
-
-// takeQueue has a new socket send what an old one has to read.
-func takeQueue(old, sender int) error {
-	const plenty = 1 << 29
-	unread, err := unix.IoctlGetInt(old, unix.SIOCINQ)
-	if unread > 0 {
-		err = unix.SetsockoptInt(sender, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, plenty)
-	}
-	for data := []byte(nil); unread > 0 && err == nil; unread, err = unix.IoctlGetInt(old, unix.SIOCINQ) {
-		data = slices.Grow(data, unread)
-		n, _, err := unix.Recvfrom(old, data[:unread], unix.MSG_DONTWAIT)
+	for _, p := range all {
+		name, err := nameOf(descriptor{pid: ids[p.Process], number: p.FD}.link())
 		if err != nil {
-			return os.NewSyscallError("recvfrom", err)
-		} else if sent, err := unix.SendmsgN(sender, data[:n], nil, nil, unix.MSG_DONTWAIT); sent < n {
-			return errors.Join(errors.New("its unread data does not fit"), err)
+			return nil, err
 		}
-	}
-	return err
-}
-
-// criusUnixOptions are those that CRIU has restored, each with the name by which it is set.
-var criusUnixOptions = [][2]int{
-	{unix.SO_SNDBUF, unix.SO_SNDBUFFORCE}, {unix.SO_RCVBUF, unix.SO_RCVBUFFORCE}, {unix.SO_BUF_LOCK}, {unix.SO_PRIORITY}, {unix.SO_RCVLOWAT},
-	{unix.SO_MARK}, {unix.SO_PASSCRED}, {unix.SO_PASSSEC}, {unix.SO_DONTROUTE}, {unix.SO_NO_CHECK}, {unix.SO_BROADCAST}, {unix.SO_OOBINLINE},
-	{unix.SO_LINGER}, {unix.SO_KEEPALIVE}, {unix.SO_SNDTIMEO}, {unix.SO_RCVTIMEO},
-}
-
-func (e *unixEnd) copySettings(old, made int) (err error) {
-	for _, o := range criusUnixOptions {
-		var value [16]byte
-		if errno := getsockopt(old, unix.SOL_SOCKET, o[0], value[:]); errno == unix.ENOPROTOOPT || errno == unix.EOPNOTSUPP {
+		e := found[name]
+		if e == nil { // It is a datagram socket that has lost its other end.
 			continue
-		} else if errno != 0 {
-			return os.NewSyscallError("getsockopt", errno)
-		} else if o[1] != 0 { // a size, which the kernel doubles
-			binary.NativeEndian.PutUint32(value[:], binary.NativeEndian.Uint32(value[:])/2)
 		}
-		err = cmp.Or(err, unix.SetsockoptString(made, unix.SOL_SOCKET, cmp.Or(o[1], o[0]), string(value[:])))
+		e.was = p
+		err = e.borrow(func(fd int) (err error) {
+			e.unixSocket, err = readUnixSocket(fd)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		told = append(told, e)
 	}
-	if e.ShutForReading {
-		err = cmp.Or(err, unix.Shutdown(made, unix.SHUT_RD))
-	}
-	if e.ShutForWriting {
-		err = cmp.Or(err, unix.Shutdown(made, unix.SHUT_WR))
-	}
-	return cmp.Or(err, copyFilter(old, made))
+	return told, nil
 }
 
-func copyFilter(old, made int) error {
-	code, count := new([unix.BPF_MAXINSNS]unix.SockFilter), uint32(unix.BPF_MAXINSNS)
-	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(old), unix.SOL_SOCKET, unix.SO_GET_FILTER, uintptr(unsafe.Pointer(code)), uintptr(unsafe.Pointer(&count)), 0)
-	if errno != 0 {
-		return os.NewSyscallError("getsockopt", errno)
-	} else if count == 0 {
-		return nil
+// look reads what only the kernel's structures tell of a socket, unless it has been read.
+func (r *remaker) look(e *unixEnd) (err error) {
+	if !e.seen {
+		e.seen = true
+		e.UnixState, err = r.view.of(e.pid).File(e.number).Unix()
 	}
-	return unix.SetsockoptSockFprog(made, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(count), Filter: &code[0]})
+	return errors.Join(r.view.err, err)
 }
 
-// takeOwner moves O_ASYNC and its signal to a new socket, so that the old one's end raises none.
-func takeOwner(old, made int) error {
-	var owner [2]int32
-	for _, call := range [][2]int{{old, unix.F_GETOWN_EX}, {made, unix.F_SETOWN_EX}} {
-		if _, _, errno := unix.Syscall(unix.SYS_FCNTL, uintptr(call[0]), uintptr(call[1]), uintptr(unsafe.Pointer(&owner))); errno != 0 {
-			return os.NewSyscallError("fcntl", errno)
+// choose returns the connections that must be made again, and notes the listeners.
+func (r *remaker) choose(ends []*unixEnd) (pairs []unixPair, _ error) {
+	unpaired := map[string]*unixEnd{}
+	for _, e := range ends {
+		unpaired[e.name] = e
+	}
+	for _, e := range ends {
+		improves, err := r.improves(e.was.Peer, e.has)
+		if err != nil {
+			return nil, err
+		}
+		if e.listens {
+			e.mustListen = improves
+			if e.ownName.isAbstract() {
+				r.listeners[listenerKey(e.kind, e.ownName)] = e
+			}
+			continue
+		}
+		if unpaired[e.name] == nil || !improves && !e.lacksNames() {
+			continue
+		}
+		if err := r.look(e); err != nil {
+			return nil, err
+		}
+		pair := unixPair{e}
+		if other := unpaired[socketName(e.Peer)]; other != nil {
+			if err := r.look(other); err != nil {
+				return nil, err
+			}
+			pair = append(pair, other)
+			delete(unpaired, other.name)
+		}
+		delete(unpaired, e.name)
+		why := pair.checkReplaceable()
+		if why == nil {
+			pairs = append(pairs, pair)
+		} else if slices.ContainsFunc(pair, (*unixEnd).namesAnotherUser) {
+			return nil, why
 		}
 	}
-	var failure error
-	fcntl := func(fd, command, arg int) int {
-		result, err := unix.FcntlInt(uintptr(fd), command, arg)
-		failure = cmp.Or(failure, os.NewSyscallError("fcntl", err))
-		return result
+	return pairs, nil
+}
+
+// A unixPair has the ends of a connection that are open.
+type unixPair []*unixEnd
+
+func (e *unixEnd) namesAnotherUser() bool { return !e.has.isUserOf(e.was.Peer) }
+
+func (p unixPair) checkReplaceable() error {
+	if len(p) == 1 && !p[0].ShutForReading {
+		return errUnaccepted
 	}
-	fcntl(made, unix.F_SETSIG, fcntl(old, unix.F_GETSIG, 0))
-	fcntl(made, unix.F_SETFL, fcntl(old, unix.F_GETFL, 0))
-	fcntl(old, unix.F_SETFL, 0)
-	return failure
+	if slices.ContainsFunc(p, func(e *unixEnd) bool { return len(e.ownName) > 0 }) {
+		return errors.New("one of a pair of datagram sockets has a name")
+	}
+	return nil
 }

@@ -8,12 +8,15 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/io.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define RW (PROT_READ | PROT_WRITE)
@@ -101,10 +104,10 @@ static volatile int heard;
 
 static void hear(int signal) { heard++; }
 
-// A child signals all the time, so one waits in every freeze, and the copy enters its handler before it stops.
+// The timer fires in every freeze, so the copy enters its handler before it stops.
 static int signalled(void) {
-	signal(SIGUSR2, hear);
-	if (!fork()) for (;;) kill(getppid(), SIGUSR2);
+	signal(SIGALRM, hear);
+	ualarm(2000, 2000);
 	for (volatile double x = 1; !heard;) x /= 3; // That leaves the vector registers unlike a handler's.
 	await_move();
 	return 1;
@@ -119,6 +122,77 @@ static int fast_open_listener(void) {
 	await_move();
 	return !getsockopt(listener, IPPROTO_TCP, TCP_FASTOPEN_CONNECT, &on, &size) && on && !getsockopt(listener, SOL_SOCKET, SO_REUSEPORT, &reuses, &size) && !reuses &&
 		!connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&at, sizeof at) && accept(listener, 0, 0) >= 0;
+}
+
+struct ends { struct sockaddr_un own, peer; socklen_t own_size, peer_size; struct ucred maker; };
+
+static struct ends ends_of(int fd) {
+	struct ends e = {.own_size = sizeof e.own, .peer_size = sizeof e.peer};
+	getsockname(fd, (void *)&e.own, &e.own_size), getpeername(fd, (void *)&e.peer, &e.peer_size);
+	getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &e.maker, &(socklen_t){sizeof e.maker});
+	return e;
+}
+
+static int is_as(int fd, struct ends was) {
+	struct ends is = ends_of(fd);
+	return !memcmp(&is, &was, sizeof is);
+}
+
+// A child connects more often than one batch holds. Each end must keep both names, its peer, its data and its watch.
+static int keeps_names(const char *text, int size, int kind, int listener_closes, int has_proc) {
+	enum { COUNT = 150 };
+	struct sockaddr_un at = {AF_UNIX}, own = {AF_UNIX, "\0client"};
+	struct ends was[COUNT];
+	int listener = socket(AF_UNIX, kind, 0), fds[COUNT], set = epoll_create1(0), good = 1, got;
+	memcpy(at.sun_path, text, size);
+	if (chdir("/run") || bind(listener, (void *)&at, 2 + size) || listen(listener, 7)) abort();
+	if (!fork()) {
+		for (int i = 0; i < COUNT; i++) {
+			fds[i] = socket(AF_UNIX, kind, 0);
+			if (!i && bind(fds[i], (void *)&own, 12) || connect(fds[i], (void *)&at, 2 + size) || write(fds[i], &i, sizeof i) < 0) abort();
+			was[i] = ends_of(fds[i]);
+		}
+		if (!has_proc && chroot("/usr") || close(listener) || write(fds[1], &good, sizeof good) < 0 || read(fds[1], &got, sizeof got) < 0) abort();
+		for (int i = 0; i < COUNT; i++) good &= is_as(fds[i], was[i]);
+		_exit(!good);
+	}
+	for (int i = 0; i < COUNT; i++) {
+		was[i] = ends_of(fds[i] = accept(listener, 0, 0));
+		if (i > 1 && i < COUNT - 1) epoll_ctl(set, EPOLL_CTL_ADD, fds[i], &(struct epoll_event){EPOLLIN});
+	}
+	if (read(fds[1], &got, sizeof got) < 0 || read(fds[1], &got, sizeof got) < 0) abort(); // The child is ready.
+	if (read(fds[COUNT - 1], &got, sizeof got) < 0 || close(fds[COUNT - 1])) abort();
+	if (listener_closes) close(listener), unlink(text);
+	await_move();
+	good = epoll_wait(set, (struct epoll_event[COUNT]){}, COUNT, 0) == COUNT - 3;
+	for (int i = 0; i < COUNT - 1; i++) good &= is_as(fds[i], was[i]) && (i == 1 || read(fds[i], &got, sizeof got) > 0 && got == i);
+	if (write(fds[1], &good, sizeof good) < 0 || wait(&got) < 0 || got) return 0;
+	int late = socket(AF_UNIX, kind, 0);
+	return good && !connect(late, (void *)&at, 2 + size) == !listener_closes && (listener_closes || ends_of(late).maker.pid == getpid());
+}
+
+static int path_names(void) { return keeps_names("/run/server", 12, SOCK_STREAM, 0, 1); }
+static int relative_names(void) { return keeps_names("server", 7, SOCK_SEQPACKET, 0, 1); }
+static int names_in_chroot(void) { return keeps_names("/run/server", 12, SOCK_STREAM, 0, 0); }
+static int abstract_names(void) { return keeps_names("\0ser\0ver", 9, SOCK_STREAM, 0, 1); }
+static int closed_path_names(void) { return keeps_names("/run/server", 12, SOCK_STREAM, 1, 1); }
+static int closed_abstract_names(void) { return keeps_names("\0server", 7, SOCK_STREAM, 1, 1); }
+
+// One client has been accepted, and three wait behind it.
+static int names_and_queue(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), clients[4], got;
+	if (bind(listener, (void *)&at, 9) || listen(listener, 5)) abort();
+	for (int i = 0; i < 4; i++) if (connect(clients[i] = socket(AF_UNIX, SOCK_STREAM, 0), (void *)&at, 9)) abort();
+	int served = accept(listener, 0, 0);
+	struct ends was = ends_of(served);
+	await_move();
+	for (int i = 0; i < 4; i++) if (write(clients[i], &i, sizeof i) < 0) return 0;
+	for (int i = 0; i < 4; served = ++i < 4 ? accept(listener, 0, 0) : 0) {
+		if (!is_as(served, was) || read(served, &got, sizeof got) < 0 || got != i) return 0;
+		if (write(served, &i, sizeof i) < 0 || read(clients[i], &got, sizeof got) < 0 || got != i) return 0;
+	}
+	return 1;
 }
 
 static int out_of_descriptors(rlim_t hard) {
@@ -165,6 +239,13 @@ int main(int count, char **words) {
 	OF_THREAD(in_handler_after_tiles);
 	OF_PROCESS(signalled);
 	OF_PROCESS(fast_open_listener);
+	OF_PROCESS(path_names);
+	OF_PROCESS(relative_names);
+	OF_PROCESS(abstract_names);
+	OF_PROCESS(closed_path_names);
+	OF_PROCESS(closed_abstract_names);
+	OF_PROCESS(names_in_chroot);
+	OF_PROCESS(names_and_queue);
 	OF_PROCESS(at_soft_limit);
 	OF_PROCESS(at_hard_limit);
 	OF_THREAD(trapped_clock);
