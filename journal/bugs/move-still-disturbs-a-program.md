@@ -13,7 +13,18 @@ Setting that result before the dump would be simpler, but CRIU turns it into a p
 ## Waits with a timeout: open
 
 `move-ends-a-timed-wait`. The deadline is on the kernel's stack, and gone once the thread stops. A repeat with the whole timeout would make an event loop's timers late, where `EINTR` does not.
-A shorter one must be in a register that the call is to leave unchanged, so the thread would need code of ours to return through, which no unwinder knows. Neither was built.
+A shorter one must be in a register that the call is to leave unchanged, so the thread would need code of ours to return through, which no unwinder knows.
+
+Both were then tried, by a tracer that stopped a thread 0.6 s into a wait of 1 s, under glibc 2.36:
+
+| Cure | The wait returned after | A `pthread_cancel` during it |
+|---|---|---|
+| No stop | 1.00 s | Ran the thread's cleanup |
+| Repeat the call | **1.60 s** | Ran it |
+| Repeat it with the time that is left, through code that restores the register | 1.00 s | **Skipped the cleanup**, in silence |
+
+So the first makes every timer of an event loop late by up to its whole length, and the second leaves a cancelled thread's locks held. Each is worse than the `EINTR` that Linux documents for any stop.
+The second was also handed the time that was left, which a mover does not have. A refusal would pin every server that has a timer.
 
 ## The freeze's file events: open
 

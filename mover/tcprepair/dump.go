@@ -183,7 +183,7 @@ func (c *calls) peek(queue int, length uint32) (data []byte, end uint32) {
 func Drop(fd int) error {
 	c := calls{fd: fd}
 	c.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-	return cmp.Or(unix.Close(fd), c.err)
+	return errors.Join(unix.Close(fd), c.err)
 }
 
 // flagClock makes the lowest bit say whether timestamps count microseconds, as a newer kernel will read it. An older

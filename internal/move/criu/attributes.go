@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"os"
 	"strconv"
@@ -44,20 +43,34 @@ func attributesOf(path string) (a attributes, err error) {
 // giveTo sets all but the time.
 func (a attributes) giveTo(path string) error {
 	has, err := attributesOf(path)
+	if err != nil {
+		return err
+	}
 	for quoted := range has.Extended { // such as its directory's default ACL
-		if _, wanted := a.Extended[quoted]; !wanted {
-			name, malformed := strconv.Unquote(quoted)
-			err = cmp.Or(err, malformed, unix.Removexattr(path, name))
+		if _, wanted := a.Extended[quoted]; wanted {
+			continue
+		}
+		name, err := strconv.Unquote(quoted)
+		if err != nil {
+			return err
+		}
+		if err := unix.Removexattr(path, name); err != nil {
+			return err
 		}
 	}
 	for quoted, value := range a.Extended {
-		name, malformed := strconv.Unquote(quoted)
-		err = cmp.Or(err, malformed, unix.Setxattr(path, name, value, 0))
+		name, err := strconv.Unquote(quoted)
+		if err != nil {
+			return err
+		}
+		if err := unix.Setxattr(path, name, value, 0); err != nil {
+			return err
+		}
 	}
-	if has.Mode != a.Mode {
-		err = cmp.Or(err, unix.Chmod(path, a.Mode&^unix.S_IFMT))
+	if has.Mode == a.Mode {
+		return nil
 	}
-	return err
+	return unix.Chmod(path, a.Mode&^unix.S_IFMT)
 }
 
 func readDeletedAttributes(s subject) (a attributes, err error) {

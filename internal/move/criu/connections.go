@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -66,15 +65,19 @@ func takeConnections(tree Tree, images Images, s *screen) (all []taken, err erro
 func (s *screen) showOnly(p process, shown []descriptor, images Images) error {
 	dir := images.dir.path(fmt.Sprint("fd-", p.pid))
 	show := func(d descriptor) error { return os.Symlink(d.link(), dir+"/"+strconv.Itoa(d.number)) }
-	err := os.Mkdir(dir, 0o700)
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
 	for _, d := range shown {
-		err = cmp.Or(err, show(d))
+		if err := show(d); err != nil {
+			return err
+		}
 	}
 	next := descriptor{pid: p.pid} // which CRIU will have the process open, and look for there
 	for next.number < len(p.descriptors) && p.descriptors[next.number].number == next.number {
 		next.number++
 	}
-	if err := cmp.Or(err, s.atHalt(p.pid, images, func() error { return show(next) })); err != nil {
+	if err := s.atHalt(p.pid, images, func() error { return show(next) }); err != nil {
 		return err
 	}
 	return s.cover(p.pid, "fd", dir)
@@ -209,7 +212,10 @@ func sendConnections(tree Tree, all []taken, to io.Writer) error {
 
 func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	var found descriptors
-	if err := cmp.Or(checkCarriedOptions(fd), found.addChanged(fd, option{}, usual)); err != nil {
+	if err := checkCarriedOptions(fd); err != nil {
+		return nil, err
+	}
+	if err := found.addChanged(fd, option{}, usual); err != nil {
 		return nil, err
 	}
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)

@@ -260,7 +260,10 @@ func (d datagram) deliver(fd int) (err error) {
 		defer func() { err = errors.Join(err, os.NewSyscallError("connect", unix.Connect(fd, peer))) }()
 	}
 	before, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
-	if err := cmp.Or(err, d.send()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := d.send(); err != nil {
 		return err
 	}
 	return awaitDelivery(d.From, func() (bool, error) {
@@ -285,12 +288,19 @@ func (d datagram) send() error {
 		return os.NewSyscallError("socket", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
+	options := []option{{Level: unix.SOL_SOCKET, Name: unix.SO_BROADCAST, Value: 1}}
 	if d.To.Addr().Is6() {
-		err = cmp.Or(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_FREEBIND, 1), unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_CHECKSUM, udpChecksumAt))
-	} else { // which needs no checksum
-		err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1)
+		options = append(options, option{Level: unix.IPPROTO_IPV6, Name: unix.IPV6_FREEBIND, Value: 1})
+		options = append(options, option{Level: unix.IPPROTO_IPV6, Name: unix.IPV6_CHECKSUM, Value: udpChecksumAt})
+	} else { // IPv4 needs no checksum.
+		options = append(options, option{Level: unix.IPPROTO_IP, Name: unix.IP_TRANSPARENT, Value: 1})
 	}
-	if err := cmp.Or(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BROADCAST, 1), unix.Bind(fd, sockaddrOf(d.From.Addr()))); err != nil {
+	for _, o := range options {
+		if err := o.set(fd); err != nil {
+			return err
+		}
+	}
+	if err := unix.Bind(fd, sockaddrOf(d.From.Addr())); err != nil {
 		return err
 	}
 	var packet []byte

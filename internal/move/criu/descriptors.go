@@ -281,7 +281,10 @@ func (s *descriptors) add(fd, process, theirs int) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.addUnix(fd, kind), checkNoPackets(fd, kind)); err != nil {
+	if err := s.addUnix(fd, kind); err != nil {
+		return err
+	}
+	if err := checkNoPackets(fd, kind); err != nil {
 		return err
 	}
 	switch kind {

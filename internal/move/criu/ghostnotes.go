@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -29,13 +28,21 @@ func noteGhosts(dir string, all []ghostNames) (forget func(), _ error) {
 	if dir == "" || all == nil {
 		return func() {}, nil
 	}
-	unmade := os.MkdirAll(dir, 0o700)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return func() {}, err
+	}
 	note, err := os.CreateTemp(dir, "")
 	if err != nil {
-		return func() {}, cmp.Or(unmade, err)
+		return func() {}, err
 	}
 	forget = func() { _, _ = os.Remove(note.Name()), note.Close() } // or a sweep does
-	return forget, cmp.Or(unix.Flock(int(note.Fd()), unix.LOCK_EX), json.NewEncoder(note).Encode(all), note.Sync())
+	if err := unix.Flock(int(note.Fd()), unix.LOCK_EX); err != nil {
+		return forget, err
+	}
+	if err := json.NewEncoder(note).Encode(all); err != nil {
+		return forget, err
+	}
+	return forget, note.Sync()
 }
 
 // SweepGhosts removes the files that restores had made when their supervisors died. It takes their [Pipeline.GhostNotes].

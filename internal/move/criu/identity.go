@@ -1,7 +1,7 @@
 package criu
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -53,13 +53,10 @@ func (i identity) bearer(ids map[int]int) (*bearer, error) {
 }
 
 // as runs f while its first thread has another user and group, and puts back all that Linux resets with those.
-func (b bearer) as(g trace.Guest, i identity, f func() error) (err error) {
+// After a failure it puts nothing back, since the copy is then discarded.
+func (b bearer) as(g trace.Copy, i identity, f func() error) error {
 	if i.isUserOf(b.now) {
 		return f()
-	}
-	check := func(result uint64, failure error) uint64 {
-		err = cmp.Or(err, failure)
-		return result
 	}
 	const keep, setsAt = math.MaxUint32, 8
 	var orphanSignal int32
@@ -67,25 +64,36 @@ func (b bearer) as(g trace.Guest, i identity, f func() error) (err error) {
 		Header unix.CapUserHeader
 		Sets   [2]unix.CapUserData
 	}{Header: unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}}
-	check(g.CallWith(&capabilities, unix.SYS_CAPGET, trace.Data, trace.Data+setsAt))
-	check(g.CallWith(&orphanSignal, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, trace.Data))
-	dumpable := check(g.Call(unix.SYS_PRCTL, unix.PR_GET_DUMPABLE))
-	filesUser, filesGroup := check(g.Call(unix.SYS_SETFSUID, keep)), check(g.Call(unix.SYS_SETFSGID, keep))
-
-	check(g.Call(unix.SYS_SETRESGID, keep, uint64(i.Group), keep))
-	check(g.Call(unix.SYS_SETRESUID, keep, uint64(i.User), keep))
-	check(0, f())
-	check(g.Call(unix.SYS_SETRESUID, keep, uint64(b.now.User), keep))
-	check(g.Call(unix.SYS_SETRESGID, keep, uint64(b.now.Group), keep))
-
-	check(g.Call(unix.SYS_SETFSGID, filesGroup))
-	check(g.Call(unix.SYS_SETFSUID, filesUser))
-	check(g.CallWith(&capabilities, unix.SYS_CAPSET, trace.Data, trace.Data+setsAt))
-	check(g.Call(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(orphanSignal)))
-	if dumpable <= 1 { // any other is the machine's, which it has again
-		check(g.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, dumpable))
+	_, noCapabilities := g.CallWith(&capabilities, unix.SYS_CAPGET, trace.Data, trace.Data+setsAt)
+	_, noSignal := g.CallWith(&orphanSignal, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, trace.Data)
+	dumpable, noDumpable := g.Call(unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
+	filesUser, noUser := g.Call(unix.SYS_SETFSUID, keep)
+	filesGroup, noGroup := g.Call(unix.SYS_SETFSGID, keep)
+	if err := errors.Join(noCapabilities, noSignal, noDumpable, noUser, noGroup); err != nil {
+		return err
 	}
-	return err
+	err := g.CallAll(nil, []trace.Call{
+		trace.NewCall(unix.SYS_SETRESGID, keep, uint64(i.Group), keep),
+		trace.NewCall(unix.SYS_SETRESUID, keep, uint64(i.User), keep),
+	})
+	if err != nil {
+		return err
+	}
+	if err := f(); err != nil {
+		return err
+	}
+	back := []trace.Call{
+		trace.NewCall(unix.SYS_SETRESUID, keep, uint64(b.now.User), keep),
+		trace.NewCall(unix.SYS_SETRESGID, keep, uint64(b.now.Group), keep),
+		trace.NewCall(unix.SYS_SETFSGID, filesGroup),
+		trace.NewCall(unix.SYS_SETFSUID, filesUser),
+		trace.NewCall(unix.SYS_CAPSET, trace.Data, trace.Data+setsAt),
+		trace.NewCall(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(orphanSignal)),
+	}
+	if dumpable <= 1 { // Any other is the machine's, which it has again.
+		back = append(back, trace.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, dumpable))
+	}
+	return g.CallAll(&capabilities, back)
 }
 
 // A cast finds, once for each identity, the restored process that can bear it.

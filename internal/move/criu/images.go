@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -135,10 +134,16 @@ func readHead(path string, entry proto.Message) error {
 	if err != nil {
 		return err
 	}
+	defer func() { _ = file.Close() }()
 	var head struct{ _, _, Size uint32 }
-	err = binary.Read(file, binary.NativeEndian, &head)
-	encoded, unread := io.ReadAll(io.LimitReader(file, int64(head.Size)))
-	return cmp.Or(err, unread, proto.Unmarshal(encoded, entry), file.Close())
+	if err := binary.Read(file, binary.NativeEndian, &head); err != nil {
+		return err
+	}
+	encoded, err := io.ReadAll(io.LimitReader(file, int64(head.Size)))
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, entry)
 }
 
 // loadFormats has package proto build its tables for the images that a restore edits, which would take 2 ms of the freeze.

@@ -49,7 +49,10 @@ func zombiesAmong(pids []int, err error) (all []zombie, _ error) {
 // hideRestoredStops is for a tree that has just been restored, with any signal that waited at the source.
 func hideRestoredStops(root int, held func(pid int) bool) error {
 	told, err := listZombies(root)
-	return cmp.Or(err, hideStops(root, held, told))
+	if err != nil {
+		return err
+	}
+	return hideStops(root, held, told)
 }
 
 // hideStops is for a tree that has just been stopped. told has its zombies from before that, whose signals no stop can have hidden.
@@ -62,7 +65,10 @@ func hideStops(root int, held func(pid int) bool, told []zombie) error {
 				_, err = callOf(tids[i]) // which waits until the thread has told the parent, and left its processor
 			}
 		}
-		return child{ownID: s.ownID, held: held(pid)}, cmp.Or(err, takeNews(pid, s.ownID, children, told))
+		if err == nil {
+			err = takeNews(pid, s.ownID, children, told)
+		}
+		return child{ownID: s.ownID, held: held(pid)}, err
 	})
 }
 
@@ -105,7 +111,7 @@ func stopParentsFirst(root int) error {
 		}
 		tids, err := threadsOf(pid)
 		for _, tid := range tids {
-			err = cmp.Or(err, unix.Tgkill(pid, tid, unix.SIGSTOP))
+			err = errors.Join(err, unix.Tgkill(pid, tid, unix.SIGSTOP))
 		}
 		return c, err
 	})

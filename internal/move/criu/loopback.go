@@ -1,8 +1,8 @@
 package criu
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -74,11 +74,14 @@ func listLoops() (found []endpoint, err error) {
 // holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
 func holdBusyLoopback() (held bool, err error) {
 	all, err := listLoops()
+	if err != nil {
+		return false, err
+	}
 	var ports []uint16
 	for _, l := range all {
 		ports = append(ports, l.own.Port(), l.peer.Port())
 	}
-	return len(ports) > 0, cmp.Or(err, holdLoopback(ports))
+	return len(ports) > 0, holdLoopback(ports)
 }
 
 // provoke makes each of some sockets send an acknowledgement.
@@ -86,7 +89,7 @@ func provoke(all []endpoint) error {
 	return netns.AnsweringStrays(func() (err error) {
 		for _, l := range all {
 			if !l.connecting {
-				err = cmp.Or(err, l.provoke())
+				err = errors.Join(err, l.provoke())
 			}
 		}
 		return err
@@ -101,7 +104,10 @@ func (l endpoint) provoke() error {
 		return os.NewSyscallError("socket", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
-	if err := cmp.Or(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, criuMark), unix.Bind(fd, sockaddrOf(l.peer.Addr()))); err != nil {
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, criuMark); err != nil {
+		return err
+	}
+	if err := unix.Bind(fd, sockaddrOf(l.peer.Addr())); err != nil {
 		return err
 	}
 	stray := segment.Header{From: l.peer, To: l.own, Flags: segment.SYN | segment.ACK}.Build() // IPv4's checksum is that of the mapped addresses
@@ -126,7 +132,9 @@ func holdLoopback(ports []uint16) error {
 		for i, port := range some {
 			elements[i].Key = binary.BigEndian.AppendUint16(nil, port)
 		}
-		err = cmp.Or(err, c.SetAddElements(set, elements))
+		if err == nil {
+			err = c.SetAddElements(set, elements)
+		}
 	}
 	held := []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyOIF, Register: 1},

@@ -3,6 +3,7 @@ package criu
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -167,7 +168,7 @@ func unheard(watches map[inodeKey][]inotifyWatch, dirs []string, change func() e
 			return err
 		}
 		for _, w := range watches[inodeKey{s.Dev, s.Ino}] {
-			defer func() { err = cmp.Or(err, w.listen(dir, w.mask)) }()
+			defer func() { err = errors.Join(err, w.listen(dir, w.mask)) }()
 			if err := w.listen(dir, 0); err != nil {
 				return err
 			}

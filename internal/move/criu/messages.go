@@ -22,7 +22,13 @@ func (s *descriptors) addUnix(fd, kind int) error {
 	if family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN); err != nil || family != unix.AF_UNIX {
 		return os.NewSyscallError("getsockopt", err)
 	}
-	if err := cmp.Or(checkNonePassed(fd), checkNoCredentials(fd), s.addFile(fd)); err != nil || kind == unix.SOCK_STREAM {
+	if err := checkNonePassed(fd); err != nil {
+		return err
+	}
+	if err := checkNoCredentials(fd); err != nil {
+		return err
+	}
+	if err := s.addFile(fd); err != nil || kind == unix.SOCK_STREAM {
 		return err
 	}
 	return s.countMessages(fd, kind)

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -98,7 +97,10 @@ func (p *Pipeline) sendRules(t mover.Task, out *sender) error {
 
 func (p *Pipeline) receiveRules(from io.Reader) error {
 	text, err := io.ReadAll(from)
-	return cmp.Or(err, json.Unmarshal(text, &p.rules))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, &p.rules)
 }
 
 // applyRules follows the restore, so that the task's firewall does not meet CRIU's own packets.

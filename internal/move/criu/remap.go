@@ -3,6 +3,7 @@ package criu
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -79,7 +80,7 @@ func mapAgain(g trace.Guest, pid int, m precopy.Mapping, path string, prepare fu
 	if err != nil {
 		return err
 	}
-	return cmp.Or(lend(g, int(file.Fd()), func(theirs uint64) error {
+	return errors.Join(lend(g, int(file.Fd()), func(theirs uint64) error {
 		if err := prepare(theirs); err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -107,11 +106,13 @@ func disconnectServices(tree Tree) (all []service, reconnect func() error, err e
 	}
 	if tree.Container && len(all) > 0 { // which outlives its supervisor
 		ids, err := tree.ids(false)
-		for _, s := range all {
-			err = cmp.Or(err, tree.brake.note(brakeNote{PID: ids[s.Process], Services: []service{s}}))
-		}
 		if err != nil {
 			return nil, reconnect, err
+		}
+		for _, s := range all {
+			if err := tree.brake.note(brakeNote{PID: ids[s.Process], Services: []service{s}}); err != nil {
+				return nil, reconnect, err
+			}
 		}
 	}
 	return all, reconnect, eachService(tree, all, func(s service, fd int) error {

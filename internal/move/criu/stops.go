@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -51,7 +50,10 @@ func (b *brake) noteStops(pid int, s status) error {
 		threads = append(threads, trace.Context{Thread: tid, Mask: math.MaxUint64})
 	}
 	stops, _, err := findStops(s.ownID, threads)
-	return cmp.Or(err, b.note(brakeNote{PID: pid, Stops: stops}))
+	if err != nil {
+		return err
+	}
+	return b.note(brakeNote{PID: pid, Stops: stops})
 }
 
 // repeatStops is for a tree that has just been continued.

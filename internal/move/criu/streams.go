@@ -100,7 +100,13 @@ func (s *sender) flushable(name string, write func(*stream) error) error {
 
 // close says that every stream is whole.
 func (s *sender) close() error {
-	return cmp.Or(s.archive.WriteHeader(&tar.Header{Name: endName}), s.archive.Close(), s.out.Flush())
+	if err := s.archive.WriteHeader(&tar.Header{Name: endName}); err != nil {
+		return err
+	}
+	if err := s.archive.Close(); err != nil {
+		return err
+	}
+	return s.out.Flush()
 }
 
 // pieces makes an entry of each write.
@@ -148,7 +154,8 @@ func (r *sorter) receive(from io.Reader) error {
 	for _, pipe := range r.pipes {
 		_ = pipe.CloseWithError(err) // which never fails
 	}
-	return cmp.Or(err, r.jobs.Wait())
+	failure := r.jobs.Wait()
+	return cmp.Or(err, failure)
 }
 
 func (r *sorter) sort(archive *tar.Reader) error {

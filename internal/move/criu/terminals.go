@@ -32,10 +32,15 @@ func (b *brake) noteTerminals(tree Tree) error {
 			}
 			_, _ = poll(fd, unix.POLLIN) // which waits for data that is on its way
 			both, err := view.of(d.pid).File(d.number).Inputs()
-			if all = append(all, both[:]...); master && both[1].EOF && eofCharacter(fd) != 0 {
-				carried, err = append(carried, both[1]), cmp.Or(err, b.note(brakeNote{PID: d.pid, EOFs: []int{d.number}}))
+			if err := cmp.Or(view.err, err); err != nil {
+				return err
 			}
-			return cmp.Or(view.err, err)
+			all = append(all, both[:]...)
+			if !master || !both[1].EOF || eofCharacter(fd) == 0 {
+				return nil
+			}
+			carried = append(carried, both[1])
+			return b.note(brakeNote{PID: d.pid, EOFs: []int{d.number}})
 		})
 	})
 	if err == nil && slices.ContainsFunc(all, func(in hidden.Input) bool { return in.Unread && !slices.Contains(carried, in) }) {
@@ -74,7 +79,7 @@ func readEOFs(s subject) (masters []int, _ error) {
 func typeEOFs(s subject, masters []int) (err error) {
 	const patience = 5 * time.Second
 	for _, master := range masters {
-		err = cmp.Or(err, borrow(s.pid, master, func(fd int) error {
+		err = errors.Join(err, borrow(s.pid, master, func(fd int) error {
 			for began, typed := time.Now(), false; time.Since(began) < patience; typed = true {
 				if both, err := s.hidden().File(master).Inputs(); cmp.Or(s.view.err, err) != nil || both[1].Unread {
 					return cmp.Or(s.view.err, err)

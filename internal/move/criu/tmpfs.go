@@ -58,7 +58,10 @@ func inMounts(pid int, f func() error) error {
 	}
 	defer func() { _ = namespace.Close() }()
 	return spare.Thread(func() error {
-		if err := cmp.Or(unix.Unshare(unix.CLONE_FS), unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS)); err != nil {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return os.NewSyscallError("unshare", err)
+		}
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS); err != nil {
 			return os.NewSyscallError("setns", err)
 		}
 		return f()
@@ -105,7 +108,13 @@ func takeTmpfs(tree Tree, external []string, large []largeTmpfs, images Images) 
 		}
 		carried = append(carried, m.Mountpoint)
 	})
-	return names, cmp.Or(err, notePacked(tree, carried, images), images.writeJSON(tmpfsName, all))
+	if err != nil {
+		return nil, err
+	}
+	if err := notePacked(tree, carried, images); err != nil {
+		return nil, err
+	}
+	return names, images.writeJSON(tmpfsName, all)
 }
 
 func (n node) hasSocket() bool {
@@ -285,12 +294,18 @@ func (n node) fill(path string) error {
 			return err
 		}
 	}
-	err := unix.Lchown(path, int(n.UID), int(n.GID))
+	if err := unix.Lchown(path, int(n.UID), int(n.GID)); err != nil {
+		return err
+	}
 	if n.Mode&unix.S_IFMT != unix.S_IFLNK {
-		err = cmp.Or(err, unix.Chmod(path, n.Mode&^unix.S_IFMT))
+		if err := unix.Chmod(path, n.Mode&^unix.S_IFMT); err != nil {
+			return err
+		}
 	}
 	for _, a := range n.Attributes {
-		err = cmp.Or(err, unix.Lsetxattr(path, string(a[0]), a[1], 0))
+		if err := unix.Lsetxattr(path, string(a[0]), a[1], 0); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(err, unix.UtimesNanoAt(unix.AT_FDCWD, path, n.Times, unix.AT_SYMLINK_NOFOLLOW))
+	return unix.UtimesNanoAt(unix.AT_FDCWD, path, n.Times, unix.AT_SYMLINK_NOFOLLOW)
 }

@@ -66,12 +66,15 @@ func (t *largeTmpfs) create() error {
 	defer func() { _ = unix.Close(system) }()
 	for _, option := range append(strings.Split(t.Options, ","), "source="+cmp.Or(t.Source, "none"), "size=100%", "rw") {
 		if name, value, valued := strings.Cut(option, "="); !valued {
-			err = cmp.Or(err, unix.FsconfigSetFlag(system, name))
+			err = unix.FsconfigSetFlag(system, name)
 		} else if name != "nr_inodes" {
-			err = cmp.Or(err, unix.FsconfigSetString(system, name, value))
+			err = unix.FsconfigSetString(system, name, value)
+		}
+		if err != nil {
+			return os.NewSyscallError("fsconfig", err)
 		}
 	}
-	if err := cmp.Or(err, unix.FsconfigCreate(system)); err != nil {
+	if err := unix.FsconfigCreate(system); err != nil {
 		return os.NewSyscallError("fsconfig", err)
 	}
 	top, err := unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, 0)

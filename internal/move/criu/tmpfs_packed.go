@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -116,10 +115,16 @@ func (s droppedSocket) restore(pid int, watches func() (map[inodeKey][]inotifyWa
 	}
 	var was unix.Stat_t
 	all, err := watches()
-	if err := cmp.Or(err, unix.Fstat(int(dir.Fd()), &was)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := unix.Fstat(int(dir.Fd()), &was); err != nil {
 		return err
 	}
 	return unheard(all, []string{ownLink(dir), ownLink(dir) + "/.."}, func() error {
-		return cmp.Or(s.create(ownLink(dir)), unix.UtimesNano(ownLink(dir), []unix.Timespec{was.Atim, was.Mtim}))
+		if err := s.create(ownLink(dir)); err != nil {
+			return err
+		}
+		return unix.UtimesNano(ownLink(dir), []unix.Timespec{was.Atim, was.Mtim})
 	})
 }

@@ -222,6 +222,6 @@ func (w *Watch) Mend(journal []byte) ([][]byte, error) {
 		}
 	}
 	emptied, failed := s.empty(sockets, io.Discard)
-	failed = cmp.Or(s.closeAgain(emptied), failed)
+	failed = errors.Join(s.closeAgain(emptied), failed) // What was emptied must be put back whatever has failed.
 	return s.packets(), failed
 }

@@ -74,8 +74,8 @@ func (w *Watch) settle(ctx context.Context, kernel Kernel, t *table, forOwned, f
 			if missed == nil || !now.unaccepted() && now.info.Bytes_acked >= old.info.Bytes_acked+uint64(old.inFlight()) {
 				return true
 			}
-			if now.info.Retransmits > 0 && now.timer > settlePatience {
-				err = cmp.Or(err, w.rouse(kernel, now, time.Time{}))
+			if err == nil && now.info.Retransmits > 0 && now.timer > settlePatience {
+				err = w.rouse(kernel, now, time.Time{})
 			}
 			if !now.owned {
 				obstacle = missed
