@@ -129,7 +129,10 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	core.Marks, core.Ledger = (*agent.Marks)(marks), ledger
 	state, floor, err := n.saved.Load()
 	if err == nil && state != nil {
-		err = cmp.Or(a.checkRack(ctx), n.loadVersion(&core))
+		err = a.checkRack(ctx)
+	}
+	if err == nil && state != nil {
+		err = n.loadVersion(&core)
 	}
 	switch {
 	case err == nil && state != nil:
@@ -232,7 +235,13 @@ func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable err
 	if unusable != nil && core.Logger != nil {
 		core.Logger.Warn("started afresh, so the host's tasks are lost", "reason", unusable)
 	}
-	if err := cmp.Or(n.saved.Erase(), n.saved.SaveFloor(core.Floor), n.registered.Save(rackNote, a.cfg.Rack)); err != nil {
+	if err := n.saved.Erase(); err != nil {
+		return err
+	}
+	if err := n.saved.SaveFloor(core.Floor); err != nil {
+		return err
+	}
+	if err := n.registered.Save(rackNote, a.cfg.Rack); err != nil {
 		return err
 	}
 	clear(core.Marks[:]) // they may be of another store's tasks

@@ -63,7 +63,10 @@ func netavark(args []string, in *json.Decoder) (any, error) {
 	// Podman gives a CNI plugin the container's name by this variable too.
 	c := &call{args: &skel.CmdArgs{ContainerID: request.Container, Netns: args[1], IfName: request.Options.Device, Args: "K8S_POD_NAME=" + request.Name}}
 	c.config.RuntimeConfig.IPs = request.Options.IPs
-	if err := cmp.Or(request.Network.configure(&c.config), c.open()); err != nil {
+	if err := request.Network.configure(&c.config); err != nil {
+		return nil, err
+	}
+	if err := c.open(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)

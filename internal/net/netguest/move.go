@@ -2,7 +2,6 @@ package netguest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -312,7 +311,10 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	if how != carried {
 		return nil
 	}
-	if err := cmp.Or(g.learnAttachment(), g.learnPeers(preface)); err != nil {
+	if err := g.learnAttachment(); err != nil {
+		return err
+	}
+	if err := g.learnPeers(preface); err != nil {
 		return err
 	}
 	if err := run(ctx, g.ending, r.cfg.Mover.PrepareRestore, preface); err != nil {
@@ -326,7 +328,7 @@ func (g *guest) learnAttachment() error {
 	a, err := g.connect()
 	if e := g.ending; a != nil && (e.Attachment == nil || *e.Attachment != *a) {
 		e.attach(a)
-		return cmp.Or(err, g.runtime.saveEnding(e))
+		return errors.Join(err, g.runtime.saveEnding(e))
 	}
 	return err
 }
@@ -401,7 +403,10 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 	}
 	encoded, err := state.rest()
 	rest := bytes.NewBuffer(encoded)
-	if err := cmp.Or(err, g.aliases.Learn(rest)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := g.aliases.Learn(rest); err != nil {
 		return err
 	}
 	l, err := tcpstate.Parse(rest.Bytes())

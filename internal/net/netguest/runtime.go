@@ -184,7 +184,10 @@ func (r *Runtime) connectUnannounced() {
 
 // mendDirectory writes everything again, after the directory was removed or covered.
 func (r *Runtime) mendDirectory() error {
-	if err := cmp.Or(r.cfg.Machine.Remake(r.cfg.Self), r.cfg.Resave()); err != nil {
+	if err := r.cfg.Machine.Remake(r.cfg.Self); err != nil {
+		return err
+	}
+	if err := r.cfg.Resave(); err != nil {
 		return err
 	}
 	var guests []*guest

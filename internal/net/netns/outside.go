@@ -1,7 +1,6 @@
 package netns
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -142,7 +141,10 @@ func (d *GatewayDevice) Up(address netip.Addr) error {
 			return err
 		}
 		// The kernel would cut a forwarded packet of more segments than the limit into single ones, at a read each.
-		if err := cmp.Or(setAttributes(link, "", OutsideMTU, math.MaxUint16), netlink.LinkSetUp(link)); err != nil {
+		if err := setAttributes(link, "", OutsideMTU, math.MaxUint16); err != nil {
+			return fmt.Errorf("set up device %s: %w", d.Name, err)
+		}
+		if err := netlink.LinkSetUp(link); err != nil {
 			return fmt.Errorf("set up device %s: %w", d.Name, err)
 		}
 		d.index = link.Attrs().Index

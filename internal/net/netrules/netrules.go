@@ -6,7 +6,6 @@
 package netrules
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,8 +57,14 @@ func (r Rules) Empty() bool { return r.Device == 0 }
 
 // Apply makes the rules in a new namespace, whose task's device has some index.
 func (r Rules) Apply(device int) error {
-	if err := cmp.Or(applyMTUs(r.MTUs, device), applyRouting(r.Routing, r.Device, device), applyTables(r.Tables, r.Device, device)); err != nil {
+	if err := applyMTUs(r.MTUs, device); err != nil {
+		return fmt.Errorf("restore the task's MTUs: %w", err)
+	}
+	if err := applyRouting(r.Routing, r.Device, device); err != nil {
 		return fmt.Errorf("restore the task's routes: %w", err)
+	}
+	if err := applyTables(r.Tables, r.Device, device); err != nil {
+		return fmt.Errorf("restore the task's address labels and proxy neighbours: %w", err)
 	}
 	if len(r.Firewall) == 0 {
 		return nil
@@ -67,7 +72,10 @@ func (r Rules) Apply(device int) error {
 	if device != r.Device && slices.ContainsFunc(r.Firewall, func(m message) bool { return m.mayName(r.Device) }) {
 		return errors.New("the task's firewall may match its device by an index that differs on the target; use iifname and oifname")
 	}
-	if err := cmp.Or(applyConnections(r.Connections), applyFirewall(r.Firewall)); err != nil {
+	if err := applyConnections(r.Connections); err != nil {
+		return fmt.Errorf("restore the task's tracked connections: %w", err)
+	}
+	if err := applyFirewall(r.Firewall); err != nil {
 		return fmt.Errorf("restore the task's firewall: %w", err)
 	}
 	return nil

@@ -5,7 +5,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,7 +166,10 @@ func (a *Archive) publish() error {
 	if err := a.makeWay(); err != nil {
 		return err
 	}
-	if err := cmp.Or(os.Rename(a.file.Name(), a.path), vfs.Dir(a.dir).Sync()); err != nil {
+	if err := os.Rename(a.file.Name(), a.path); err != nil {
+		return err
+	}
+	if err := vfs.Dir(a.dir).Sync(); err != nil {
 		return err
 	}
 	a.base, a.dirty = a.size, false

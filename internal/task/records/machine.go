@@ -11,7 +11,6 @@
 package records
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -267,7 +266,10 @@ func (m *Machine) Forget(a netns.Attachment) error {
 	err := m.locked(a.ID, func() error {
 		now, err := m.Find(a.ID)
 		if err == nil && now.Token == a.Token || errors.Is(err, ErrCorrupt) && a.Exists() {
-			return cmp.Or(removeFile(string(m.Aliases(a.ID))), os.Remove(m.recordPath(a.ID)))
+			if err := removeFile(string(m.Aliases(a.ID))); err != nil {
+				return err
+			}
+			return os.Remove(m.recordPath(a.ID))
 		}
 		return err
 	})

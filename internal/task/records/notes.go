@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -116,5 +115,8 @@ func (l *Log) Take() ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return b, cmp.Or(err, removeFile(l.path))
+	if err != nil {
+		return nil, err
+	}
+	return b, removeFile(l.path)
 }

@@ -2,7 +2,6 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -205,7 +204,16 @@ func (s *Saved) resave() error {
 	if err := s.machine.make(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.open(), s.floor.write(), s.marks.moveTo(s.path("marks")), s.ledger.rewrite()); err != nil {
+	if err := s.open(); err != nil {
+		return err
+	}
+	if err := s.floor.write(); err != nil {
+		return err
+	}
+	if err := s.marks.moveTo(s.path("marks")); err != nil {
+		return err
+	}
+	if err := s.ledger.rewrite(); err != nil {
 		return err
 	}
 	if err := s.changes.write(s.path("changes")); err != nil { // first, since the state would be an old one without them
@@ -227,7 +235,16 @@ func (s *Saved) Erase() error {
 	defer s.mu.Unlock()
 	defer s.reserve()
 	s.state.framed, s.changes.framed = nil, nil
-	return cmp.Or(s.state.current.erase(), s.removeChanges(), s.floor.erase(), s.ledger.erase())
+	if err := s.state.current.erase(); err != nil {
+		return err
+	}
+	if err := s.removeChanges(); err != nil {
+		return err
+	}
+	if err := s.floor.erase(); err != nil {
+		return err
+	}
+	return s.ledger.erase()
 }
 
 // Close keeps what was saved.
