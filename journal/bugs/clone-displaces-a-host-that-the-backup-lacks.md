@@ -10,4 +10,4 @@
 
 **Cost.** An intended replacement that is still empty is fenced if the old machine returns with tasks, unless that was stated off.
 
-**Tests.** `TestOnlyAnEmptyNewcomerGivesWayToAHostThatTheBackupLacks` and `clone-displaces-a-host-that-the-backup-lacks`. [A clone with a task](clone-with-a-task-displaces-a-host-that-the-backup-lacks.md) still wins.
+**Tests.** `TestOnlyAnEmptyNewcomerGivesWayToAHostThatTheBackupLacks` and `clone-displaces-a-host-that-the-backup-lacks`. [A clone with a task](clone-with-a-task-displaces-a-host-that-the-backup-lacks.md) needed another fix.

@@ -29,11 +29,6 @@ bugs:
     text: >-
       If a node's agent and its `perch-services` are both down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. With a `failureThreshold` of 1, the agent's stop alone can do so, as can a freeze without `perch-services`. Drain the node first.
     scripts: [stopped-agent-and-services-fail-a-liveness-probe]
-  - name: clone-with-a-task-displaces-a-host-that-the-backup-lacks
-    kind: lost data
-    text: >-
-      A host that joined after the backup is silent during a restore, and a clone takes its name and gets a task. The original's programs are stopped when it returns. Stop clones before `perch store reopen --leave-silent`.
-    scripts: [clone-with-a-task-displaces-a-host-that-the-backup-lacks]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-

@@ -109,6 +109,9 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 		a.read, copies = 0, slices.DeleteFunc(copies, func(c census.Copy) bool { return c.Stage != census.Running || m.replaces(c) })
 	}
 	if header != nil {
+		if m.edition >= edition5 {
+			header.Name = m.nameOnReturn(h, header, len(copies) > 0 || !a.whole())
+		}
 		if h = m.admit(h, header); h == nil {
 			return outdated
 		}
@@ -124,24 +127,6 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 	}
 	m.countHost(h)
 	return Outcome{Status: Committed}
-}
-
-// Usurper returns the empty host that has taken this one's name since the restore, with the same certificate, if this one
-// has tasks. The store would have refused it had it known the name, so the leader switches it off first.
-func (op *Rejoin) Usurper(m *Machine) *Host {
-	h := m.byLocator[op.Locator]
-	if h == nil || !h.nameless() || op.Base != h.Acked || op.Offset != 0 {
-		return nil
-	}
-	a, header, copies, ok := op.read(h)
-	if !ok || len(copies) == 0 && a.whole() || len(m.rivals(h, header, copies)) > 0 {
-		return nil
-	}
-	other := m.byName[header.Name]
-	if other == nil || other.Off || other.MayLose() || other.Incarnation < uint64(m.Timeline()) || other.Member != header.Member {
-		return nil
-	}
-	return other
 }
 
 // read returns what is in the page, and the host's account once it has got that far.

@@ -284,6 +284,31 @@ func TestNeitherTotalsNorTracesCallAnUnknownTaskLost(t *testing.T) {
 	expect(0, 2)
 }
 
+func TestAHostThatTheBackupLacksKeepsItsTasksBesideACloneWithTasks(t *testing.T) {
+	lost := newWorld(t, 1)
+	w := lost.branch(0)
+	lost.register(1)
+	original := lost.account(1)
+	original.Copies = []census.Copy{{ID: 7, Epoch: 1, Kind: "echo", Stage: census.Running}}
+	w.as(Key{}, &Seek{Locator: locator(1), Incarnation: original.Incarnation})
+	w.must(&RegisterHost{Name: name(1), Locator: locator(2)}, Committed)
+	w.host(1).count++
+	page := original.Append(nil)
+	for _, when := range []string{"its return", "another restore"} {
+		h := w.HostAt(locator(1))
+		w.as(Key{}, &Rejoin{Locator: locator(1), Base: h.Acked, Total: uint32(len(page)), Page: string(page)})
+		h = w.HostAt(locator(1))
+		if h == nil || h.Uncounted != 0 || h.Name != "h1@10.0.0.1:7400" || w.task(7).Locator != locator(1) {
+			t.Fatalf("after %s, the original is %+v, and its task %+v", when, h, w.task(7))
+		}
+		if clone := w.host(1); clone.Off || clone.Locator != locator(2) {
+			t.Fatalf("after %s, the clone is %+v", when, clone)
+		}
+		w.Rewind()
+		w.as(Key{}, &Branch{Timeline: w.LeastTimeline()})
+	}
+}
+
 func TestOnlyAnEmptyNewcomerGivesWayToAHostThatTheBackupLacks(t *testing.T) {
 	lost := newWorld(t, 1)
 	w := lost.branch(0)
