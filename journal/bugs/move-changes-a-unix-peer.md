@@ -14,7 +14,14 @@ The refusal of a connection from another user is gone.
 
 **Cost.** A visit to each holder of such a connection, in the freeze. An earlier release as the target ignores the new field, so a connection from another user comes with a stream at which that fails. Another user's connection that has yet to be accepted ends the freeze.
 
-**What is left.** A process that has ended, or has given up that user for good, is not named (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasEnded`). The user and group are right.
+**A process that has ended.** We first wrote that this could not be cured, since the note holds a process and not its number. That was wrong: the note keeps the number after the process has gone, so any process that has that number for a moment will do.
+The source reads it from the kernel, since `SO_PEERCRED` gives it only in the reader's PID namespace. The target makes a process with that number and those credentials, has it make the calls, and ends it.
+Only `clone3` chooses a number, and Go cannot call that, so a program that is stopped before its first instruction does. A fork of the mover itself would copy its page tables.
+Each such process costs 2.9 ms of the freeze (`BenchmarkImpersonate`). The tests are `TestAUnixConnectionStillNamesAProcessThatHasEnded`, the row `ended_makers`, and `holds-containers-unix-connections-keep-their-names`.
+
+**What is left** (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser`). The user and group are right, but another process is named, if the true one lives and has given up that user for good, or if a thread has since been given the ended one's number.
+Linux notes the calling thread's process and credentials together. Once CRIU has finished, no thread of that process can have those credentials, and no other process can have that number, so nothing can make the note then.
+It could be made only inside CRIU's restore, before that drops each thread's credentials, which has not been tried. A refusal would pin every server that listens as root and then drops it.
 
 **An attempt at the name, which was undone.** 2b2ad582 made each connection through the restored listener, whose backlog was one connection meanwhile. That kept the name wherever the listener was open and free.
 It cost one more visit for each connection, and five for one within a process, which had needed none. A task with 3,000 of those, which had moved in 2.7 s, [could no longer move](many-unix-connections-lengthen-the-freeze.md), which is worse than a lost name.

@@ -15,5 +15,6 @@
 A late datagram for the closed socket reaches the other, as in 0.5: on the wire it is the same as a call.
 
 **What is left.** A move or an agent's restart still forgets that an unconnected IPv6 socket was first if it has no such note: the task had not yet used IPv4 (`move-gives-a-port-to-a-first-ipv4-socket`), the twin or the peer's alias came later, or the peer wrote first.
-Two whole cures were reasoned through, and not built.
-Taking IPv6 to be first would change the port of every IPv4 socket that has a twin. Recording each flow would cost an ordinary server of both families a write, and bytes in the freeze, for each client.
+One whole cure was tried: an IPv4 socket that writes to a peer first always yields to an unconnected IPv6 twin, so nothing need be remembered. The script then held, as did `holds-ports-of-both-families`.
+But a task with both sockets on port 5000, of which only the IPv4 one had ever sent, was seen by its peer at port 61001, with no move at all. That is a wrong answer too, and a commoner one, so it was undone.
+Sending the remembered flows with a move would mend only the script, and neither a restart nor a later twin. Recording each flow would cost an ordinary server of both families a write, and bytes in the freeze, for each client.

@@ -47,8 +47,8 @@ func TestAWatchHearsOfTheFreezesChanges(t *testing.T) {
 	r.expectLost("move-hides-the-freezes-file-events")
 }
 
-func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
-	newKeeper(t, "ended_maker").expectLost("unix-peer-that-has-ended-becomes-another")
+func TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser(t *testing.T) {
+	newSetter(t, "maker_without_its_user").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
 func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -30,6 +31,14 @@ func TestSettingsAreCarried(t *testing.T) {
 	}
 }
 
+func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
+	r := newKeeper(t, "ended_maker")
+	if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {
+		t.Fatal(err)
+	}
+	r.expectKept()
+}
+
 func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
 	r := newKeeper(t, "accepted_name")
 	if err := r.tryMove(new(move)); err != nil {
@@ -40,7 +49,7 @@ func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
 
 // These have no aborted move, since the rig's copies share their files.
 func TestUnixConnectionsKeepTheirNames(t *testing.T) {
-	for habit := range strings.FieldsSeq("path_names relative_names names_in_chroot abstract_names closed_path_names closed_abstract_names names_and_queue") {
+	for habit := range strings.FieldsSeq("path_names relative_names names_in_chroot abstract_names closed_path_names closed_abstract_names names_and_queue ended_makers") {
 		t.Run(habit, func(t *testing.T) {
 			r := newSetter(t, habit)
 			for range 3 {

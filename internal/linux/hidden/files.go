@@ -182,6 +182,33 @@ func (f File) Unix() (UnixState, error) {
 	return s, f.err
 }
 
+var (
+	peerPID, ownPID    = memberOf("socket", "sk.sk_peer_pid"), memberOf("task_struct", "thread_pid")
+	pidLevel, pidUsers = memberOf("pid", "level"), memberOf("pid", "tasks")
+	pidNumbers         = memberOf("pid", "numbers")
+	pidNumber, pidHome = memberOf("upid", "nr"), memberOf("upid", "ns")
+)
+
+// EndedPeer returns the id that SO_PEERCRED gives a thread for a socket, if that id's process has
+// ended and been collected. Otherwise it returns zero.
+func (t Thread) EndedPeer(f File) (int, error) {
+	const upidSize = 16
+	if f.address == 0 {
+		return 0, f.err
+	}
+	peer, own := f.read(f.private(), peerPID), f.read(t.address, ownPID)
+	level := f.read(own, pidLevel)
+	if peer == 0 || own == 0 || f.read(peer, pidUsers) != 0 || f.read(peer, pidLevel) < level {
+		return 0, f.err
+	}
+	atLevel := f.offset(pidNumbers) + upidSize*level
+	if f.read(peer+atLevel, pidHome) != f.read(own+atLevel, pidHome) {
+		return 0, f.err
+	}
+	id := f.read(peer+atLevel, pidNumber)
+	return int(id), f.err
+}
+
 // A Group is a socket's membership of a multicast group.
 type Group struct {
 	Address   netip.Addr

@@ -51,7 +51,11 @@ func (c *Caller) InsertAll(at uint64, calls []Call) error {
 // VisitCopy is Visit for a process that is killed if its visitor is, so this is not for a task's only copy. Its security
 // policy may forbid new code, so that goes where OpenIn's does.
 func VisitCopy(pid int, f func(Copy) error) error {
-	return enter(pid, unix.PTRACE_O_EXITKILL, func(*guest) code { return batchCode }, func(g *guest) error { return f(g) })
+	return visitCopy(pid, func(g *guest) error { return f(g) })
+}
+
+func visitCopy(pid int, f func(*guest) error) error {
+	return enter(pid, unix.PTRACE_O_EXITKILL, func(*guest) code { return batchCode }, f)
 }
 
 // Batch has such a process make some calls.

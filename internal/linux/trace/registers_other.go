@@ -35,6 +35,9 @@ func Visit(int, func(Guest) error) error { return ErrUnfit }
 // VisitCopy needs x86-64.
 func VisitCopy(int, func(Copy) error) error { return ErrUnfit }
 
+// Impersonate needs x86-64.
+func Impersonate(*os.File, int, func(Copy, int) error) error { return ErrUnfit }
+
 // Batch needs x86-64.
 func Batch(int, []Call) error { return errors.ErrUnsupported }
 

@@ -29,5 +29,8 @@ type Copy interface {
 // Data stands for the address of that copy. An offset may be added.
 const Data = 1 << 62
 
+// DataSize is the most that such a copy may have.
+const DataSize = 4 << 10
+
 // ErrUnfit says that a process can never be made to make calls.
 var ErrUnfit = errors.New("it is not a 64-bit x86 program with a vDSO")

@@ -21,7 +21,7 @@ type guest struct {
 	scratch uint64 // a page of its process, or zero
 }
 
-const scratchSize = 4 << 10
+const scratchSize = DataSize
 
 func visit(tid int, f func(*guest) error) error { return visitWith(tid, nil, f) }
 

@@ -19,6 +19,8 @@ type identity struct {
 	Process     int
 	User, Group uint32
 	Groups      []uint32 `json:",omitempty"`
+	// Ended is the id that it had there, if it has.
+	Ended int `json:",omitempty"`
 }
 
 func (i identity) isUserOf(other identity) bool {
@@ -98,11 +100,12 @@ func (b bearer) as(g trace.Copy, i identity, f func() error) error {
 
 // A cast finds, once for each identity, the restored process that can bear it.
 type cast struct {
+	root    int // the tree's first process
 	ids     map[int]int
 	bearers map[string]*bearer
 }
 
-func (i identity) key() string { return fmt.Sprint(i.Process, i.User, i.Group, i.Groups) }
+func (i identity) key() string { return fmt.Sprint(i.Process, i.Ended, i.User, i.Group, i.Groups) }
 
 func (c cast) bearer(i identity) (b *bearer, err error) {
 	b, known := c.bearers[i.key()]
@@ -116,7 +119,7 @@ func (c cast) bearer(i identity) (b *bearer, err error) {
 
 // improves reports whether act would come nearer to an identity than another does.
 func (c cast) improves(wants, has identity) (bool, error) {
-	if !wants.isUserOf(has) {
+	if !wants.isUserOf(has) || wants.Ended != 0 {
 		return true, nil
 	}
 	if wants.Process == has.Process {
@@ -135,7 +138,42 @@ type actor interface {
 	connect(fds []int, to unixTarget) error
 }
 
-// act lends f an identity's stopped process or, failing that, a thread with its credentials in a socket's namespace.
+// impersonate lends f a process with the id and the credentials of one that has ended. Linux keeps that id for SO_PEERCRED.
+func (c cast) impersonate(i identity, socket int, f func(actor) error) error {
+	namespace, err := os.Open(procPath(c.root, "ns/pid"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return trace.Impersonate(namespace, i.Ended, func(g trace.Copy, pid int) error {
+		if len(i.Groups) > trace.DataSize/4 {
+			return fmt.Errorf("the process that made a connection had %d groups, which is too many", len(i.Groups))
+		}
+		if _, err := g.CallWith(i.Groups, unix.SYS_SETGROUPS, uint64(len(i.Groups)), trace.Data); err != nil {
+			return err
+		}
+		if err := joinNetworkOf(g, socket); err != nil {
+			return err
+		}
+		own := bearer{pid, identity{User: uint32(os.Geteuid()), Group: uint32(os.Getegid())}}
+		return own.as(g, i, func() error { return f(guestActor{g, pid}) })
+	})
+}
+
+// joinNetworkOf takes a process into the network namespace of one of the caller's sockets.
+func joinNetworkOf(g trace.Guest, socket int) error {
+	network, err := unix.IoctlRetInt(socket, unix.SIOCGSKNS)
+	if err != nil {
+		return os.NewSyscallError("ioctl", err)
+	}
+	defer func() { _ = unix.Close(network) }()
+	return lend(g, network, func(theirs uint64) error {
+		_, err := g.Call(unix.SYS_SETNS, theirs, unix.CLONE_NEWNET)
+		return err
+	})
+}
+
+// act lends f an identity's stopped process, or one with its id, or else a thread with its credentials in a socket's namespace.
 func (c cast) act(i identity, socket int, f func(actor) error) error {
 	b, err := c.bearer(i)
 	if err != nil {
@@ -145,6 +183,12 @@ func (c cast) act(i identity, socket int, f func(actor) error) error {
 		return trace.VisitCopy(b.pid, func(g trace.Copy) error {
 			return b.as(g, i, func() error { return f(guestActor{g, b.pid}) })
 		})
+	}
+	if i.Ended != 0 && trace.Supported {
+		// The id is taken if a thread has been given it since.
+		if err := c.impersonate(i, socket, f); !errors.Is(err, unix.EEXIST) {
+			return err
+		}
 	}
 	namespace, err := unix.IoctlRetInt(socket, unix.SIOCGSKNS)
 	if err != nil {

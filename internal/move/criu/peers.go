@@ -37,7 +37,7 @@ func readPeer(fd int, ownIDs map[int]int) (*identity, error) {
 		groups := make([]uint32, size/4)
 		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_PEERGROUPS, uintptr(unsafe.Pointer(unsafe.SliceData(groups))), uintptr(unsafe.Pointer(&size)), 0)
 		if errno == 0 {
-			return &identity{ownIDs[int(peer.Pid)], peer.Uid, peer.Gid, groups}, nil
+			return &identity{Process: ownIDs[int(peer.Pid)], User: peer.Uid, Group: peer.Gid, Groups: groups}, nil
 		} else if errno != unix.ERANGE {
 			return nil, os.NewSyscallError("getsockopt", errno)
 		}
@@ -83,6 +83,11 @@ func readPeers(tree Tree, view *hiddenView) (all []unixPeer, err error) {
 			}
 			if socket.kind != unix.SOCK_DGRAM && !socket.listens {
 				found.Name, found.PeerName = socket.ownName, socket.peerName
+			}
+			if peer.Process == 0 {
+				if found.Peer.Ended, err = view.of(tree.Root).EndedPeer(view.of(d.pid).File(d.number)); err != nil {
+					return err
+				}
 			}
 			all = append(all, found)
 			if socket.owner.Uid == 0 {
@@ -163,7 +168,7 @@ func restorePeers(tree Tree, ids map[int]int, all []unixPeer) error {
 	if err != nil {
 		return err
 	}
-	r := &remaker{cast: cast{ids, map[string]*bearer{}}, view: &hiddenView{tree: tree}, listeners: map[string]*unixEnd{}}
+	r := &remaker{cast: cast{tree.Root, ids, map[string]*bearer{}}, view: &hiddenView{tree: tree}, listeners: map[string]*unixEnd{}}
 	defer r.paths.close()
 	pairs, err := r.choose(ends)
 	if err != nil {

@@ -83,7 +83,8 @@ func (r *remaker) plan(p unixPair) *unixConnection {
 
 // isPair reports whether socketpair will do.
 func (c *unixConnection) isPair() bool {
-	return len(c.server.name) == 0 && c.client.maker.Process == c.server.maker.Process && c.client.maker.isUserOf(c.server.maker)
+	client, server := c.client.maker, c.server.maker
+	return len(c.server.name) == 0 && client.Process == server.Process && client.Ended == server.Ended && client.isUserOf(server)
 }
 
 // groupBy keeps the order within each group, and that of the groups' first members.

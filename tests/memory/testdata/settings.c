@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
@@ -14,6 +15,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -195,6 +197,37 @@ static int names_and_queue(void) {
 	return 1;
 }
 
+// Each call is made by a process of another user, which then ends.
+static int ended_makers(void) {
+	enum { COUNT = 20 };
+	struct sockaddr_un at = {AF_UNIX, "/run/server"};
+	struct ends was[2 * COUNT];
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), fds[2 * COUNT], good = 1;
+	if (bind(listener, (void *)&at, sizeof at) || chmod(at.sun_path, 0777) || chmod("/run", 0755)) abort();
+	if (!fork()) _exit(setuid(77) || listen(listener, 5));
+	wait(0);
+	for (int i = 0; i < COUNT; i++) {
+		fds[i] = socket(AF_UNIX, SOCK_STREAM, 0);
+		if (!fork()) _exit(setuid(1000 + i) || connect(fds[i], (void *)&at, sizeof at));
+		wait(0), fds[COUNT + i] = accept(listener, 0, 0);
+	}
+	for (int i = 0; i < 2 * COUNT; i++) was[i] = ends_of(fds[i]);
+	await_move();
+	for (int i = 0; i < 2 * COUNT; i++) good &= is_as(fds[i], was[i]);
+	int late = socket(AF_UNIX, SOCK_STREAM, 0);
+	return good && !connect(late, (void *)&at, sizeof at) && is_as(late, was[0]);
+}
+
+static int maker_without_its_user(void) {
+	struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3};
+	struct __user_cap_data_struct none[2] = {};
+	int pair[2];
+	if (seteuid(1234) || socketpair(AF_UNIX, SOCK_STREAM, 0, pair) || seteuid(0) || prctl(PR_SET_DUMPABLE, 1) || syscall(SYS_capset, &header, none)) abort();
+	struct ends was = ends_of(pair[0]);
+	await_move();
+	return is_as(pair[0], was);
+}
+
 static int out_of_descriptors(rlim_t hard) {
 	struct rlimit own = {64, hard}, now;
 	int comm = open("/proc/self/comm", O_WRONLY), tokens = eventfd(1, EFD_SEMAPHORE), pair[2]; // which a restore replaces
@@ -246,6 +279,8 @@ int main(int count, char **words) {
 	OF_PROCESS(closed_abstract_names);
 	OF_PROCESS(names_in_chroot);
 	OF_PROCESS(names_and_queue);
+	OF_PROCESS(ended_makers);
+	OF_PROCESS(maker_without_its_user);
 	OF_PROCESS(at_soft_limit);
 	OF_PROCESS(at_hard_limit);
 	OF_THREAD(trapped_clock);
