@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/part/precopy"
 )
 
 // dumpPages writes images as CRIU does, and skips some numbers as it does for a mapping without pages.
@@ -58,5 +61,30 @@ func TestCodeThatCRIUHadBorrowedIsMended(t *testing.T) {
 	must(0, code.mend(pid))
 	if again := must(readFirstCode(Tree{Root: pid}))[0]; again != code {
 		t.Errorf("it has %x, want %x", again.Bytes, code.Bytes)
+	}
+}
+
+// After a move to another kernel, CRIU has put that one's vDSO below all of a process's own code.
+func TestTheVDSOIsNotTakenForAProcessesFirstCode(t *testing.T) {
+	if !trace.Supported {
+		t.Skip("calls cannot be made in other processes here")
+	}
+	pid := holder(t)
+	must(0, unix.Kill(pid, unix.SIGSTOP))
+	must(0, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	before := must(readFirstCode(Tree{Root: pid}))[0]
+	var vdso precopy.Span
+	for line := range bytes.Lines(must(readProc(procPath(pid, "maps")))) {
+		if bytes.HasSuffix(line, []byte("[vdso]\n")) {
+			vdso, _ = areaIn(line)
+		}
+	}
+	const low = 0x35000
+	must(0, unix.Kill(pid, unix.SIGCONT))
+	must(0, trace.Intercept(pid, func(c *trace.Caller) error {
+		return c.Insert(unix.SYS_MREMAP, vdso.Start, vdso.Size(), vdso.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, low)
+	}))
+	if after := must(readFirstCode(Tree{Root: pid}))[0]; after != before {
+		t.Errorf("its first code is at %#x, want %#x", after.Address, before.Address)
 	}
 }

@@ -42,6 +42,7 @@ func findSharedCode(pid int) (all sharedCode, err error) {
 }
 
 // eachCodeArea visits executable areas from the lowest, until visit returns false. It reads no further than that.
+// It passes over the vDSO, which is the lowest after a move to another kernel, and which a restore may put elsewhere.
 func eachCodeArea(pid int, visit func(at precopy.Span, shared bool) bool) error {
 	maps, err := os.Open(procPath(pid, "maps"))
 	if err != nil {
@@ -50,6 +51,9 @@ func eachCodeArea(pid int, visit func(at precopy.Span, shared bool) bool) error 
 	defer func() { _ = maps.Close() }()
 	lines := bufio.NewScanner(maps)
 	for lines.Scan() {
+		if bytes.HasSuffix(lines.Bytes(), []byte(" [vdso]")) {
+			continue
+		}
 		if at, rights := areaIn(lines.Bytes()); rights != nil && rights[2] == 'x' && !visit(at, rights[3] == 's') {
 			break
 		}
