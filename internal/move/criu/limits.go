@@ -152,7 +152,10 @@ func (b bundle) updateLimits(pid int, id string) error {
 	}
 	// The table of limits goes by the names that they have in JSON.
 	resources := map[string]any{}
-	if err := cmp.Or(convert(cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources)), &resources), groups.copyTo(resources)); err != nil {
+	if err := convert(cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources)), &resources); err != nil {
+		return err
+	}
+	if err := groups.copyTo(resources); err != nil {
 		return err
 	}
 	return convert(resources, &b.Config.Linux.Resources)
@@ -161,7 +164,10 @@ func (b bundle) updateLimits(pid int, id string) error {
 // checkLimitsUnchanged fails if the container no longer has those that updateLimits found, which the target has been given.
 func (b bundle) checkLimitsUnchanged(pid int) error {
 	now := bundle{Config: &specs.Spec{Linux: &specs.Linux{CgroupsPath: b.Config.Linux.CgroupsPath}}}
-	if err := cmp.Or(convert(b.Config.Linux.Resources, &now.Config.Linux.Resources), now.updateLimits(pid, b.ID)); err != nil {
+	if err := convert(b.Config.Linux.Resources, &now.Config.Linux.Resources); err != nil {
+		return err
+	}
+	if err := now.updateLimits(pid, b.ID); err != nil {
 		return err
 	}
 	before, err := json.Marshal(b.Config.Linux.Resources)
@@ -184,9 +190,12 @@ func (b bundle) memoryLimit() uint64 {
 // convert keeps numbers as they are written, since limits take all 64 bits.
 func convert(from, to any) error {
 	text, err := json.Marshal(from)
+	if err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
-	return cmp.Or(err, decoder.Decode(to))
+	return decoder.Decode(to)
 }
 
 func (c cgroups) copyTo(resources map[string]any) error {

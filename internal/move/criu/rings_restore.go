@@ -42,7 +42,7 @@ func withRingMemory(fd int, offset, size uint64, f func([]byte) error) error {
 	if err != nil {
 		return os.NewSyscallError("mmap", err)
 	}
-	return cmp.Or(f(memory), unix.Munmap(memory))
+	return errors.Join(f(memory), unix.Munmap(memory))
 }
 
 // remakeRings gives restored processes those that they lack.
@@ -88,31 +88,43 @@ func (r ring) open(g trace.Guest) error {
 }
 
 // mapRings puts their areas where they were. Linux chooses a ring's address itself, so all other room is reserved meanwhile.
-func mapRings(g trace.Guest, pid int, all []ring) (err error) {
+func mapRings(g trace.Guest, pid int, all []ring) error {
 	for _, r := range all {
 		for _, a := range r.Areas {
-			err = cmp.Or(err, reserve(g, a.Span))
+			if err := reserve(g, a.Span); err != nil {
+				return err
+			}
 		}
 	}
-	gaps, unread := freeRoom(pid)
+	gaps, err := freeRoom(pid)
+	if err != nil {
+		return err
+	}
 	for _, gap := range gaps {
-		err = cmp.Or(err, reserve(g, gap))
+		if err := reserve(g, gap); err != nil {
+			return err
+		}
 	}
 	for _, r := range all {
 		for _, a := range r.Areas {
-			if err := cmp.Or(err, unread); err != nil {
+			if err := unmap(g, a.Span); err != nil {
 				return err
-			} else if err := unmap(g, a.Span); err != nil {
+			}
+			at, err := g.Call(unix.SYS_MMAP, 0, a.Size(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED, uint64(r.FD), a.Offset)
+			if err != nil {
 				return err
-			} else if at, err := g.Call(unix.SYS_MMAP, 0, a.Size(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED, uint64(r.FD), a.Offset); at != a.Start {
-				return cmp.Or(err, errors.New("its memory would have another address"))
+			}
+			if at != a.Start {
+				return errors.New("its memory would have another address")
 			}
 		}
 	}
 	for _, gap := range gaps {
-		err = cmp.Or(err, unmap(g, gap))
+		if err := unmap(g, gap); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // freeRoom returns all in which Linux might place a process's next mapping.
@@ -146,14 +158,18 @@ func unmap(g trace.Guest, at precopy.Span) error {
 }
 
 func (r ring) fill(fd int) error {
-	err := withRingMemory(fd, 0, uint64(os.Getpagesize()), func(header []byte) error { return r.count(fd, header) })
+	if err := withRingMemory(fd, 0, uint64(os.Getpagesize()), func(header []byte) error { return r.count(fd, header) }); err != nil {
+		return err
+	}
 	for _, a := range r.Areas {
-		err = cmp.Or(err, withRingMemory(fd, a.Offset, a.Size(), func(memory []byte) error {
+		if err := withRingMemory(fd, a.Offset, a.Size(), func(memory []byte) error {
 			copy(memory, a.Data)
 			return nil
-		}))
+		}); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // count brings a new ring's counters to the old one's, which a thread may have in a register. Only requests move them, and

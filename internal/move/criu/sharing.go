@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -65,7 +64,10 @@ func checkNoSharedGhost(trees []Tree) error {
 			holders[file] = tree.Name
 			return nil
 		}
-		if err := cmp.Or(eachNamelessMapping(tree, hold), eachDescriptor(tree, func(d descriptor) error {
+		if err := eachNamelessMapping(tree, hold); err != nil {
+			return err
+		}
+		if err := eachDescriptor(tree, func(d descriptor) error {
 			if !strings.HasSuffix(d.name, deletedMark) {
 				return nil
 			}
@@ -74,7 +76,7 @@ func checkNoSharedGhost(trees []Tree) error {
 				return err
 			}
 			return hold(file, d.name)
-		})); err != nil {
+		}); err != nil {
 			return err
 		}
 	}
@@ -82,7 +84,7 @@ func checkNoSharedGhost(trees []Tree) error {
 }
 
 // checkNoSharedFile fails if two trees have one open file, as after one has passed it to the other, or the ends of one pipe.
-func checkNoSharedFile(trees []Tree) (err error) {
+func checkNoSharedFile(trees []Tree) error {
 	type holding struct {
 		descriptor
 		tree string
@@ -90,7 +92,7 @@ func checkNoSharedFile(trees []Tree) (err error) {
 	held := map[string][]holding{} // by name. Pipes have all their descriptors, and others one for each open file, in kcmp's order.
 	for _, tree := range trees {
 		tree.still = nil // whose lists lack the connections that CRIU is not shown
-		err = cmp.Or(err, eachDescriptor(tree, func(d descriptor) error {
+		if err := eachDescriptor(tree, func(d descriptor) error {
 			others, shared := held[d.name], false
 			if d.isPipe() { // of which all containers may have one end, as their input or output
 				held[d.name] = append(others, holding{d, tree.Name})
@@ -104,9 +106,11 @@ func checkNoSharedFile(trees []Tree) (err error) {
 				return fmt.Errorf("two containers share %s, and each would get its own", d.name)
 			}
 			return nil
-		}))
+		}); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 const readsAndWrites = unix.S_IRUSR | unix.S_IWUSR
@@ -125,10 +129,10 @@ func (d descriptor) isStateless() bool {
 }
 
 // checkSharedPipesEmpty fails if two trees can read a pipe that has data, since each would write that back.
-func checkSharedPipesEmpty(trees []Tree) (err error) {
+func checkSharedPipesEmpty(trees []Tree) error {
 	readers := map[inodeKey]string{}
 	for _, tree := range trees {
-		err = cmp.Or(err, eachDescriptor(tree, func(d descriptor) error {
+		if err := eachDescriptor(tree, func(d descriptor) error {
 			if !d.isPipe() && !strings.HasPrefix(d.name, namedPipe) {
 				return nil
 			}
@@ -146,9 +150,11 @@ func checkSharedPipesEmpty(trees []Tree) (err error) {
 				}
 				return err
 			})
-		}))
+		}); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // checkMachinesSystemV fails if a container is in the machine's IPC namespace, and that has objects. Nothing says whose they are.
@@ -190,7 +196,7 @@ func systemVCarrier(trees []Tree) (name string, err error) {
 	}
 	attached := false
 	for _, tree := range trees {
-		err = cmp.Or(err, eachNamelessMapping(tree, func(_ inodeKey, file string) error {
+		if err := eachNamelessMapping(tree, func(_ inodeKey, file string) error {
 			if !strings.HasPrefix(file, segmentPrefix) {
 				return nil
 			} else if attached && name != tree.Name {
@@ -198,9 +204,11 @@ func systemVCarrier(trees []Tree) (name string, err error) {
 			}
 			name, attached = tree.Name, true
 			return nil
-		}))
+		}); err != nil {
+			return "", err
+		}
 	}
-	return name, err
+	return name, nil
 }
 
 // hasSegments reports whether a process's IPC namespace has shared memory.

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -32,8 +31,10 @@ type measure struct {
 func (p *Pipeline) addSize(report *mover.Report, trees []Tree) error {
 	m := measure{report, map[[2]uint64]bool{}}
 	for _, tree := range listed(trees) {
-		if err := cmp.Or(m.addPrivate(tree), m.addUnnamed(tree), m.addSystemV(tree)); err != nil {
-			return err
+		for _, add := range []func(Tree) error{m.addPrivate, m.addUnnamed, m.addSystemV} {
+			if err := add(tree); err != nil {
+				return err
+			}
 		}
 	}
 	if c, is := p.workload.(*Container); is {
@@ -79,12 +80,15 @@ func (m measure) addPrivate(tree Tree) error {
 // addUnnamed counts deleted files, memfds and anonymous shared memory, whether or not any process has touched them.
 func (m measure) addUnnamed(tree Tree) error {
 	const mark = " (deleted)"
-	return cmp.Or(eachDescriptor(tree, func(d descriptor) error {
+	if err := eachDescriptor(tree, func(d descriptor) error {
 		if !strings.HasSuffix(d.name, mark) {
 			return nil
 		}
 		return m.addUnnamedFile(d.link(), d.name)
-	}), tree.eachProcess(func(pid int, _ status) error {
+	}); err != nil {
+		return err
+	}
+	return tree.eachProcess(func(pid int, _ status) error {
 		maps, err := readProc(procPath(pid, "maps"))
 		if gone(err) {
 			return nil
@@ -94,13 +98,19 @@ func (m measure) addUnnamed(tree Tree) error {
 				continue
 			}
 			var start, end uint64
-			_, unread := fmt.Sscanf(line, "%x-%x", &start, &end)
-			if name := line[strings.IndexAny(line, "/[")+1:]; !strings.HasPrefix(name, "SYSV") {
-				err = cmp.Or(err, unread, m.addUnnamedFile(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end)), "/"+name))
+			if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err != nil {
+				return err
+			}
+			name := line[strings.IndexAny(line, "/[")+1:]
+			if strings.HasPrefix(name, "SYSV") {
+				continue
+			}
+			if err := m.addUnnamedFile(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end)), "/"+name); err != nil {
+				return err
 			}
 		}
 		return err
-	}))
+	})
 }
 
 // addUnnamedFile counts its image too, which is in memory. Only that of anonymous memory is sent as it is dumped.
@@ -150,8 +160,12 @@ func (m measure) addSystemV(tree Tree) error {
 		for row := range strings.Lines(rows) {
 			fields := strings.Fields(row)
 			for _, residentOrSwapped := range fields[len(fields)-2:] {
-				size, unread := strconv.ParseUint(residentOrSwapped, 10, 64)
-				m.Memory, m.TargetExtra.Memory, err = m.Memory+size, m.TargetExtra.Memory+size, cmp.Or(err, unread)
+				size, err := strconv.ParseUint(residentOrSwapped, 10, 64)
+				if err != nil {
+					return err
+				}
+				m.Memory += size
+				m.TargetExtra.Memory += size
 			}
 		}
 		return err
