@@ -38,6 +38,7 @@ These were first tried in a prototype with no agents, on a redis under 20,000 wr
 - **Shared memory is hashed.** Write marks are each process's own, and end with it, so a short-lived worker's writes would be lost. Hashing stays in the freeze and grows with size, but runs beside the dump.
 - **Pins.** A write to a pinned page is marked at the pin, and not when the data comes. Such a pin must last from a scan to the sending, so the check for `O_DIRECT` and its kin runs between those.
   A check at any other time of the round would miss a file that is opened and closed again.
+- **Pages that processes share since a fork** are sent once, to a [pool](bugs/move-swells-a-tasks-memory.md).
 - **The fallback for inheriting** merges the stage into CRIU's images. That is slower than `UFFDIO_COPY`, but rare, and has no page that the restore touches first.
 
 ## What each change gains

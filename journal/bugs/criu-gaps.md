@@ -22,4 +22,14 @@
 No event tells of a mapping in a hole. Tracing every call would slow the task throughout its rounds, and a seccomp filter could not be taken off again.
 Soft-dirty bits need no registration, but the test kernel is built without them. That leaves comparing all private memory in the freeze, which would lengthen every freeze with the size of its task. It was not built.
 
+A later attempt asked whether the `mremap` could be held up, or repeated, while the mover makes the flags agree. A C program took the mover's part, on Linux 7.3:
+
+| Just before the `mremap` | The new mapping is untouched | It has been written |
+|---|---|---|
+| Both are registered | It works | `EFAULT` |
+| Both are unregistered | It works | `EFAULT` |
+
+A first write gives the new area an `anon_vma` of its own while the flags differ, and such areas never merge. So a cure must stop the task at each `mmap`, or track writes with no flag on the area.
+The pools of [forked memory](move-swells-a-tasks-memory.md) suggest one such way: keep a forked snapshot, and compare frames. But each written page would then be charged twice, which could kill the task at its limit.
+
 Linux does not promise that merge. With no move at all, the same `mremap` failed in a forked child that had inherited the older mapping, and after a gap between two written mappings was filled. A mapping that grows by `mremap` is one area, and is not affected.

@@ -64,8 +64,8 @@ func TestPagesThatAreNotCopiedAheadStayShared(t *testing.T) {
 		"writes that cannot be tracked":       "32 4 direct",
 		"processes too small to be tracked":   "1 40",
 		"more processes than are tracked":     "3 140",
-		"several generations":                 "64 4 same-bounds generations",
-		"a target that cannot bequeath pages": "32 4 same-bounds watches-parent",
+		"several generations":                 "64 4 same-bounds area-below generations",
+		"a target that cannot bequeath pages": "32 4 same-bounds area-below watches-parent",
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newFamily(t, args)
@@ -95,7 +95,7 @@ func (o oldCluster) PrepareCheckpoint(ctx context.Context, t mover.Task, to io.W
 }
 
 func TestForATargetOf06SharedPagesAreDumped(t *testing.T) {
-	for _, args := range []string{"96 4 same-bounds", "96 4 same-bounds later"} {
+	for _, args := range []string{"96 4 same-bounds area-below", "96 4 same-bounds later"} {
 		t.Run(args, func(t *testing.T) {
 			r := newFamily(t, args)
 			r.Mover = oldCluster{r.Mover}
@@ -119,7 +119,6 @@ func TestWhatWouldSwellIsRefusedBeforeTheFreeze(t *testing.T) {
 		{"64 4 moves-it", 7, "different addresses"},
 		{"64 4 watches-parent", 7, "PR_SET_PDEATHSIG"},
 		{"64 4", 6, "version 0.7"},
-		{"64 4 same-bounds area-below", 6, "version 0.7"},
 	} {
 		t.Run(c.args, func(t *testing.T) {
 			r, asked := newFamily(t, c.args), task

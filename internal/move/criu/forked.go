@@ -5,7 +5,6 @@ import (
 	"os"
 
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
-	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -19,41 +18,40 @@ import (
 
 // fitAreas does that to the images of a tree. It returns the calls that each process must make once it has been restored.
 func fitAreas(images Images) (map[int][]trace.Call, error) {
-	var p pstree.PstreeEntry
-	_, others, err := readEntries(images.path("pstree.img"), &p)
+	processes, err := readProcessTree(images)
 	if gone(err) { // as CRIU will say
 		return nil, nil
 	}
+	if err != nil {
+		return nil, err
+	}
 	protections, calls := map[uint32]map[precopy.Span]uint32{}, map[int][]trace.Call{}
-	fit := func() error {
+	for _, p := range processes {
 		var image mm.MmEntry
 		path := images.areas(int(p.GetPid()))
 		magic, err := readImage(path, &image)
 		if gone(err) { // it is a zombie
-			return nil
-		} else if err != nil {
-			return err
+			continue
+		}
+		if err != nil {
+			return nil, err
 		}
 		later := append(takeLockedGuards(&image), withoutHugePages(&image)...)
 		count := len(image.Vmas)
 		if protections[p.GetPid()], err = separateAreas(&image, protections[p.GetPpid()]); err != nil {
-			return err
-		} else if later != nil {
+			return nil, err
+		}
+		if later == nil && len(image.Vmas) == count {
+			continue
+		}
+		if later != nil {
 			calls[int(p.GetPid())] = later
-		} else if len(image.Vmas) == count {
-			return nil
 		}
-		return writeImage(path, magic, &image)
-	}
-	if err == nil {
-		err = fit()
-	}
-	for i := 0; i < len(others) && err == nil; i++ { // parents come first
-		if err = proto.Unmarshal(others[i], &p); err == nil {
-			err = fit()
+		if err := writeImage(path, magic, &image); err != nil {
+			return nil, err
 		}
 	}
-	return calls, err
+	return calls, nil
 }
 
 // withoutHugePages has CRIU write a process's pages as small ones, on a machine where a lone page would take a huge one. It

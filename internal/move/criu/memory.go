@@ -141,14 +141,17 @@ func (d *departure) showAreas(root int, p precopy.Process, smaps []byte, images 
 	return d.cover(p.PID, "smaps", path)
 }
 
-// correct gives a dump's images the rights that showAreas has hidden.
+// correct gives a dump's images the rights that showAreas has hidden, and has CRIU share what the processes did.
 func (d *departure) correct(images Images) error {
 	for process, code := range d.code {
 		if err := code.putIn(images.areas(process)); err != nil {
 			return err
 		}
 	}
-	return nil
+	if !d.SharesMuch() {
+		return nil
+	}
+	return helpPairing(images)
 }
 
 // spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is

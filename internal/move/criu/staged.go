@@ -67,9 +67,7 @@ func readHeirs(images Images) (all []*heir, err error) {
 			}
 		}
 		for _, s := range memory.Guards {
-			h.image.Vmas = append(h.image.Vmas, &vma.VmaEntry{
-				Start: &s.Start, End: &s.End, Status: new(uint32(guardArea)), Pgoff: new(uint64), Shmid: new(uint64), Prot: new(uint32), Flags: new(uint32), Fd: new(int64(-1)),
-			})
+			h.image.Vmas = append(h.image.Vmas, unmappedEntry(s, guardArea))
 		}
 		all = append(all, h)
 	}

@@ -48,6 +48,9 @@ func (s *Source) Footprint() Footprint {
 	return f
 }
 
+// SharesMuch reports, after Freeze, whether the processes may share enough pages for that to be worth keeping.
+func (s *Source) SharesMuch() bool { return s.forks.saveMuch(s.frozenSizes) }
+
 // measuringError covers the pages that CRIU touches in each process, and the counts that each processor has yet to add to
 // what /proc shows before Linux 6.16.
 func measuringError(processes int) uint64 {

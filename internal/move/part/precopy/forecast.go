@@ -14,7 +14,7 @@ import (
 
 // A forecast says how much of what a running tree saves by sharing pages would be lost, by each way of moving them.
 type forecast struct {
-	// dumped is for CRIU, which shares a page only between a child and its parent, and only in some areas.
+	// dumped is for CRIU, which shares a page only between a child and its parent, in areas that have the same bounds.
 	dumped uint64
 	// pooled is for pools, which share one page at each address among any processes.
 	pooled uint64
@@ -89,7 +89,7 @@ func forecastGrowth(all []sized, saved uint64) (forecast, error) {
 		}
 		r.parent = slices.IndexFunc(all[:i], func(other sized) bool { return other.PID == p.parent })
 		if r.parent >= 0 {
-			r.paired = pairedByCRIU(r.areas, relatives[r.parent].areas)
+			r.paired = sameBounds(r.areas, relatives[r.parent].areas)
 		}
 		data[i] = r.data
 	}
@@ -110,22 +110,14 @@ func forecastGrowth(all []sized, saved uint64) (forecast, error) {
 	return forecast{dumped: saved - min(saved, dumped), pooled: saved - min(saved, pooled)}, nil
 }
 
-// pairedByCRIU returns the areas of a child's that CRIU would share with its parent. They must have the same bounds. And CRIU
-// steps through the two lists in turn, which passes over an area if the child has one more just before it, such as a
-// thread's stack.
-func pairedByCRIU(child, parent []Span) (paired set) {
-	for len(child) > 0 && len(parent) > 0 {
-		if child[0] == parent[0] {
-			paired.add(child[0])
-		}
-		for len(child) > 0 && child[0].Start <= parent[0].Start {
-			child = child[1:]
-		}
-		for len(child) > 0 && len(parent) > 0 && parent[0].Start < child[0].Start {
-			parent = parent[1:]
+// sameBounds returns the areas of a child's that its parent has too.
+func sameBounds(child, parent []Span) (same set) {
+	for _, a := range child {
+		if slices.Contains(overlapping(parent, a), a) {
+			same.add(a)
 		}
 	}
-	return paired
+	return same
 }
 
 // open reads /proc alone, since the forecast is needed most where the kernel is too old for pools.
