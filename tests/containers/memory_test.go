@@ -55,3 +55,27 @@ func TestAContainerIsLeftAsItWasByWhateverDiesWhileItIsCopied(t *testing.T) {
 	}
 	check()
 }
+
+func TestNoContainerIsChargedForAllOfItsPodsSharedMemory(t *testing.T) {
+	s := newPodmanSite(t)
+	s.a.run("podman", "pod", "create", "--name", "p", "--network", "perch", "--infra-image", s.image, "--infra-command", "sleep 9999")
+	s.a.run(append([]string{"podman", "run", "--detach", "--name", "web", "--pod", "p", "--volume", "data:/data", s.image}, server(7)...)...)
+	s.a.run("podman", "run", "--detach", "--name", "other", "--pod", "p", s.image, "sleep", "9999")
+	id := s.a.addressOf("web")
+	sh := s.dial(id, 7)
+	const each = 24
+	for _, name := range []string{"web", "other"} {
+		s.a.run("podman", "exec", name, "dd", "if=/dev/urandom", "of=/dev/shm/"+name, "bs=1M", fmt.Sprint("count=", each))
+	}
+	const sum = "$(busybox md5sum /dev/shm/web /dev/shm/other)"
+	before := sh.ask(sum)
+	s.move(id, s.b)
+	s.equal("the files", sh.ask(sum), before)
+	for name := range strings.FieldsSeq(s.b.run("podman", "ps", "--format", "{{.Names}}")) {
+		var used int
+		must(fmt.Sscan(s.b.run("podman", "stats", "--no-stream", "--format", "{{.ContainerStats.MemUsage}}", name), &used))
+		if used > (each+8)<<20 {
+			t.Errorf("%s is charged %d MiB", name, used>>20)
+		}
+	}
+}

@@ -135,6 +135,7 @@ func (m *member) restore(images Images) error {
 	a := m.arrival
 	var ending sync.WaitGroup
 	ending.Go(m.charger.end)
+	ending.Go(m.podCharger.end)
 	defer ending.Wait()
 	tmpfs, mountTmpfs, err := planTmpfs(images, m.Tmpfs, m.home)
 	if err != nil {

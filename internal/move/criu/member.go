@@ -52,10 +52,12 @@ type member struct {
 	external []string // likewise: the mount points that CRIU leaves alone
 	arrival  *arrival // at the target
 	charger  charger  // likewise
-	paused   bool     // by a checkpoint
-	stopped  bool     // by a restore
-	due      bool     // it has no process, and Resume must start it afresh
-	created  bool     // by runc, which has yet to start it
+	// podCharger is for a /dev/shm that other members have too.
+	podCharger charger
+	paused     bool // by a checkpoint
+	stopped    bool // by a restore
+	due        bool // it has no process, and Resume must start it afresh
+	created    bool // by runc, which has yet to start it
 }
 
 // survey reads how the container runs now. A bundle in ownBundles is one that a move made.
@@ -263,6 +265,7 @@ func (m *member) resume() (err error) {
 // dismiss ends any CRIU and runc that still wait for the freeze.
 func (m *member) dismiss() {
 	m.charger.end()
+	m.podCharger.end()
 	for _, t := range m.Tmpfs {
 		_ = t.top.Close()
 	}

@@ -41,10 +41,10 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
 			}
-			if mount.Source == m.boundSharedMemory() && len(c.members) == 1 {
+			if mount.Source == m.boundSharedMemory() && len(c.usersOfSharedMemory(m)) == 1 {
 				tree.Allocate = m.charger.allocateOrOwe
 			} else if mount.Source == m.boundSharedMemory() { // which another member's restore may be using by the time of this one's
-				tree.Allocate = m.charger.allocate
+				tree.Allocate = m.podCharger.allocate
 			}
 			if err := m.checkMounted(i, tree); err != nil {
 				return nil, err

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -54,6 +56,10 @@ func Recharge() error {
 // A charger is the supervisor's side of a helper, which it starts when there is need.
 type charger struct {
 	beside int // a process in the container's cgroups, or zero before it has any
+	// apart names a cgroup of the helper's own, beside the container's. It is for pages that several containers share. Nothing
+	// says which of them was charged, and another might have no room, so they count only against the pod's limit.
+	apart  string
+	made   runc.Cgroups // for apart
 	spared int64
 	helper *exec.Cmd
 	line   *os.File
@@ -144,7 +150,15 @@ func (c *charger) start() error {
 		return err
 	}
 	others := func(c runc.Cgroup) bool { return len(c.Controllers) > 0 && !slices.Contains(c.Controllers, "memory") }
-	return slices.DeleteFunc(cgroups.Mounted(), others).Join(cmd.Process.Pid)
+	cgroups = slices.DeleteFunc(cgroups.Mounted(), others)
+	for i := 0; i < len(cgroups) && c.apart != ""; i++ {
+		cgroups[i].Path = filepath.Join(filepath.Dir(cgroups[i].Path), c.apart)
+		if err := os.Mkdir(cgroups[i].Dir(), 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		c.made = append(c.made, cgroups[i])
+	}
+	return cgroups.Join(cmd.Process.Pid)
 }
 
 // end waits until the helper has left the container's cgroups.
@@ -152,6 +166,7 @@ func (c *charger) end() {
 	if c.helper != nil {
 		_, _, _ = c.helper.Process.Kill(), c.helper.Wait(), c.line.Close() // it holds nothing
 	}
+	c.made.Remove() // The pages stay charged to its parent.
 	*c = charger{}
 }
 
@@ -159,27 +174,30 @@ func (c *charger) end() {
 // settling says that the last round is over, and a pod's other members may be restoring.
 func (c *Container) charge(ctx context.Context, m *member, settling bool) error {
 	m.charger.beside, m.charger.room = m.criu.pid, headroom.MemoryGaugeOf(m.criu.pid)
+	m.podCharger.beside, m.podCharger.apart = m.criu.pid, "perch-shm-"+m.ID
 	var tops, common []*os.File
 	for _, t := range m.Tmpfs {
 		tops = append(tops, t.top)
 	}
-	path := m.boundSharedMemory()
-	if first := slices.IndexFunc(c.members, func(other *member) bool { return other.boundSharedMemory() == path }); (!settling || len(c.members) == 1) && path != "" && c.members[first] == m {
-		top, err := os.OpenFile(path, unix.O_DIRECTORY, 0)
+	if users := c.usersOfSharedMemory(m); len(users) == 1 || len(users) > 1 && users[0] == m && !settling {
+		top, err := os.OpenFile(m.boundSharedMemory(), unix.O_DIRECTORY, 0)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = top.Close() }()
-		if large := isLargeTmpfs(int(top.Fd())); large && len(c.members) == 1 {
+		switch {
+		case !isLargeTmpfs(int(top.Fd())):
+		case len(users) == 1:
 			tops = append(tops, top)
-		} else if large {
+		default:
 			common = append(common, top)
 		}
 	}
 	if !settling && len(tops) > 0 {
-		if err := m.charger.take(storedIn(slices.Concat(common, tops))); err != nil {
+		if err := m.charger.take(storedIn(tops)); err != nil {
 			return err
-		} else if m.charger.owed {
+		}
+		if m.charger.owed {
 			tops = nil
 		}
 	}
@@ -190,7 +208,12 @@ func (c *Container) charge(ctx context.Context, m *member, settling bool) error 
 			mover.Progress(ctx)
 		}
 	}()
-	for _, top := range slices.Concat(common, tops) {
+	for _, top := range common {
+		if err := m.podCharger.ask(ctx, top, 0, 0); err != nil {
+			return err
+		}
+	}
+	for _, top := range tops {
 		if err := m.charger.ask(ctx, top, 0, 0); err != nil {
 			return err
 		}
@@ -205,6 +228,12 @@ func storedIn(tops []*os.File) (bytes uint64) {
 		bytes += (s.Blocks - s.Bfree) * uint64(s.Bsize)
 	}
 	return bytes
+}
+
+// usersOfSharedMemory returns the members that have the /dev/shm which the runtime has made for one. It is among them.
+func (c *Container) usersOfSharedMemory(m *member) []*member {
+	path := m.boundSharedMemory()
+	return slices.DeleteFunc(slices.Clone(c.members), func(other *member) bool { return path == "" || other.boundSharedMemory() != path })
 }
 
 // boundSharedMemory returns the directory that the runtime has made for the container's /dev/shm, if it has.

@@ -48,7 +48,7 @@ func (v verdicts) at(offset int64) verdict {
 func (p *pass) mapping(n *name, f *os.File, size int64) []byte {
 	key := n.key()
 	m := p.mappings[key]
-	if int64(len(m)) >= size {
+	if int64(len(m)) >= size && (!n.channel.inMemory || p.deletions.guards(m)) {
 		return m
 	}
 	if p.unmap(key); len(p.mappings) >= maxMappings {
@@ -58,7 +58,8 @@ func (p *pass) mapping(n *name, f *os.File, size int64) []byte {
 		return nil
 	}
 	// A running task may punch a hole just after a look has found a page there.
-	if p.mappings[key] = m; n.channel.inMemory && !p.final && p.holes.cover(m) != nil {
+	p.mappings[key] = m
+	if n.channel.inMemory && !p.final && (p.holes.cover(m) != nil || !p.deletions.guardMapping(f, m)) {
 		p.unmap(key)
 	}
 	return p.mappings[key]
@@ -75,6 +76,7 @@ func (n *name) mayBeCopiedUp() bool {
 
 func (s *Sender) unmap(key fileKey) {
 	if m := s.mappings[key]; m != nil {
+		s.deletions.forget(m)
 		_ = unix.Munmap(m) // which fails only for what is not mapped
 		delete(s.mappings, key)
 	}
@@ -85,6 +87,7 @@ func (s *Sender) LetGo() {
 	for key := range s.mappings {
 		s.unmap(key)
 	}
+	s.deletions.close()
 }
 
 // compare looks at the blocks of a file that the target has whole, and that are in memory.

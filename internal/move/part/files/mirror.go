@@ -269,6 +269,9 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	if c.chattr, err = flagsToSend(f); err != nil {
 		return err
 	}
+	if n.channel.inMemory && !p.final && now.size >= chunkSize {
+		defer p.deletions.guardOpen(f)()
+	}
 	opened := false
 	put := func(m message) {
 		if !opened {

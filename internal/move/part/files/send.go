@@ -49,10 +49,11 @@ type Sender struct {
 	linked   map[string]bool   // files to which links among a program's own lead
 	noted    map[[2]string]use // by directory and name
 
-	holes    holeGuard
-	mappings map[fileKey][]byte
-	paged    int // the blocks that have been given their pages' hashes
-	buf      [blockSize]byte
+	holes     holeGuard
+	deletions deletionGuard
+	mappings  map[fileKey][]byte
+	paged     int // the blocks that have been given their pages' hashes
+	buf       [blockSize]byte
 
 	rounds uint64 // that have begun
 

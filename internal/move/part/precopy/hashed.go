@@ -3,6 +3,7 @@ package precopy
 import (
 	"hash/maphash"
 	"slices"
+	"unsafe"
 )
 
 // hashed is memory whose changes are found by comparing each page with a hash of what was sent, in the last round too.
@@ -14,6 +15,11 @@ type hashed struct {
 }
 
 var hashSeed = maphash.MakeSeed()
+
+// hashOf hashes a page as a string, since maphash.Bytes takes over twice as long.
+func hashOf(b []byte) uint64 {
+	return maphash.Comparable(hashSeed, unsafe.String(unsafe.SliceData(b), len(b)))
+}
 
 func newHashed(run Staged, look func(Span, func([]byte)) bool) hashed {
 	return hashed{staging{runs: []Staged{run}, small: set{run.Span}}, make([]uint64, run.Size()/page), look}
@@ -36,7 +42,7 @@ func (h *hashed) compare(data set) change {
 	inParallel(pieces, func(p *piece) {
 		h.look(p.Span, func(b []byte) {
 			for at := p.Start; at < p.End; at += page {
-				if *h.hashAt(at) == maphash.Bytes(hashSeed, b[at-p.Start:][:page]) {
+				if *h.hashAt(at) == hashOf(b[at-p.Start:][:page]) {
 					p.same.add(Span{at, at + page})
 				}
 			}
@@ -55,7 +61,7 @@ func (h *hashed) compare(data set) change {
 func (h *hashed) read(s Span, b []byte) bool {
 	whole := h.look(s, func(now []byte) { copy(b, now) })
 	for sent := range slices.Chunk(b, page) {
-		*h.hashAt(s.Start) = maphash.Bytes(hashSeed, sent)
+		*h.hashAt(s.Start) = hashOf(sent)
 		s.Start += page
 	}
 	return whole

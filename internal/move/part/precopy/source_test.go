@@ -38,6 +38,8 @@ func TestMain(m *testing.M) {
 	switch os.Args[0] {
 	case "puppet":
 		obey()
+	case "restorer":
+		awaitRequest()
 	case "spinner":
 		go obey()
 		spin()
