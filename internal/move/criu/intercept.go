@@ -25,6 +25,7 @@ const shim = `#!/bin/sh
 trap 'exit 0' USR1
 (echo $$ $2 >&%[1]d; read _ <&%[1]d) || exit
 exec 8<&0
+` + limitStack + `
 %[2]s %[3]s swrk %[1]d <&8 8<&- &
 echo $! >&%[1]d
 wait $!

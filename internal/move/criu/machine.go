@@ -60,9 +60,18 @@ func environment() []string {
 
 func criuCommand(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "criu", append([]string{noSettings}, args...)...)
+	var stack unix.Rlimit
+	if cmd.Err == nil && unix.Getrlimit(unix.RLIMIT_STACK, &stack) == nil && stack.Cur == unix.RLIM_INFINITY {
+		cmd = exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", limitStack + `; exec "$0" "$@"`, cmd.Path}, cmd.Args[1:]...)...)
+	}
 	cmd.Env = environment()
 	return cmd
 }
+
+// limitStack is a shell's command that comes before CRIU's. A restored process keeps the layout that Linux has chosen for
+// CRIU. Without a limit on the stack, that layout offers no new mapping an address between a random one near a sixth of the
+// address space and a third of it, and an io_uring's memory cannot ask for its old one. Each process gets its own limit back.
+const limitStack = `[ "$(ulimit -s)" != unlimited ] || ulimit -S -s 8192`
 
 func checkVersion(ctx context.Context) error {
 	path, err := exec.LookPath("criu")
