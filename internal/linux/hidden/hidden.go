@@ -68,6 +68,15 @@ func (t Thread) AddressSpace() (uint64, error) {
 	return at, w.err
 }
 
+var vforkCompletion = memberOf("task_struct", "vfork_done")
+
+// InVfork reports whether its parent waits in vfork for it to end, or to run another program.
+func (t Thread) InVfork() (bool, error) {
+	w := walk{Probe: t.probe}
+	at := w.read(t.address, vforkCompletion)
+	return at != 0, w.err
+}
+
 // A Probe looks at the threads of one network namespace.
 type Probe struct {
 	iterator *link.Iter

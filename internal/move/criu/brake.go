@@ -123,6 +123,9 @@ func (b *brake) apply(tree *Tree) error {
 		return err
 	}
 	stamp.At("source: stopped")
+	if err := checkOwnAddressSpaces(*tree); err != nil {
+		return errors.Join(err, b.hideStops(*tree, told))
+	}
 	var jobs errgroup.Group
 	jobs.SetLimit(brakeWorkers)
 	for i, p := range tree.still {

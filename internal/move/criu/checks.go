@@ -47,6 +47,7 @@ var checks = []check{
 	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
 	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
+	{at: running, tree: checkOwnAddressSpacesSoon}, // and again by the brake
 	{at: running, tree: confirmed(checkStaysShared), remedy: "move it cold"},
 	{at: running, tree: checkNoJavaChild(briefChild)},
 	{at: running, tree: confirmed(checkRings), remedy: "close it"},
