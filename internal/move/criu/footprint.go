@@ -38,7 +38,7 @@ func compareFootprint(images Images, restored []precopy.Process) error {
 func (p *Pipeline) listTrees(ctx context.Context, t mover.Task) ([]Tree, error) {
 	trees, err := p.workload.Trees(ctx, t)
 	for i := range trees {
-		trees[i].oldTarget = version.Number(t.Version) <= version.V6
+		trees[i].oldTarget = version.Number(t.Version) < version.V7
 	}
 	return trees, err
 }

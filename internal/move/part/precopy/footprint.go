@@ -13,18 +13,22 @@ const mebibyte = 1 << 20
 // negligibleShare is the part of some memory whose sharing is not worth the copying that it takes to keep it.
 const negligibleShare = 32
 
-// negligible returns the growth that a move does not try to avoid, for a tree of some size.
-func negligible(size uint64) uint64 { return max(size/negligibleShare, 4*mebibyte) }
+// negligible returns the growth that a move does not try to avoid, for a tree of some size. Its limit is zero if it has none.
+func negligible(size, limit uint64) uint64 {
+	return min(max(size/negligibleShare, 4*mebibyte), allowance(size, limit))
+}
 
-// allowance returns the growth beyond which a tree is not moved. Its limit is zero if it has none.
+// allowance returns the growth beyond which such a tree is not moved.
 func allowance(size, limit uint64) uint64 {
-	const share, least = 16, 64 * mebibyte
-	allowed := max(size/share, least)
-	if limit == 0 {
-		return allowed
+	const share = 16
+	allowed := max(size/share, 64*mebibyte)
+	if limit > 0 {
+		allowed = min(allowed, limit/share)
 	}
-	room := limit - min(limit, size)
-	return min(allowed, limit/share, room/2)
+	if size < limit { // A larger tree is partly in swap, and its growth goes there too.
+		allowed = min(allowed, (limit-size)/2)
+	}
+	return max(allowed, mebibyte) // A forecast for a running tree is no more exact than that.
 }
 
 // A Footprint is the anonymous memory of a tree that cannot run, in bytes.

@@ -82,6 +82,8 @@ func savedBySharing(all []sized) (saved uint64) {
 // forks spares most rounds, and every freeze, a walk of all pages to learn how much a tree's processes share. Only a fork
 // adds to that, so the last measurement is an upper bound for the processes that it covered.
 type forks struct {
+	limit uint64 // of the tree, or zero
+
 	measured time.Time
 	covered  map[Process]bool
 	saved    uint64
@@ -108,12 +110,14 @@ func (f *forks) footprint(all []sized) uint64 {
 	return total - f.mostSaved(all)
 }
 
+func (f *forks) negligible(all []sized) uint64 { return negligible(f.footprint(all), f.limit) }
+
 // saveMuch reports whether sharing may save enough to be worth carrying.
-func (f *forks) saveMuch(all []sized) bool { return f.mostSaved(all) > negligible(f.footprint(all)) }
+func (f *forks) saveMuch(all []sized) bool { return f.mostSaved(all) > f.negligible(all) }
 
 // noteNew measures again if processes have appeared that may share much.
 func (f *forks) noteNew(all []sized) {
-	if f.saveMuch(all) && f.uncovered(all) > negligible(f.footprint(all)) {
+	if f.saveMuch(all) && f.uncovered(all) > f.negligible(all) {
 		f.measure(all)
 	}
 }

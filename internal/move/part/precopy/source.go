@@ -53,7 +53,10 @@ type Source struct {
 
 // NewSource returns one that has yet to look at its tree.
 func NewSource(o Options) *Source {
-	return &Source{Options: o, trackers: map[int]*tracker{}, failures: map[int]failure{}, objects: map[uint64]*object{}, free: Arena, annex: annex}
+	return &Source{
+		Options: o, forks: forks{limit: o.Limit}, free: Arena, annex: annex,
+		trackers: map[int]*tracker{}, failures: map[int]failure{}, objects: map[uint64]*object{},
+	}
 }
 
 // GaveUp returns why the private memory of the tree, or of a large process, is left to the dump, if it is.
@@ -116,11 +119,10 @@ func (s *Source) plan(all []sized) (needsPools bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	slack := negligible(s.forks.footprint(all))
 	if f.pooled > s.allowance(all) && f.dumped < f.pooled {
 		s.NoPools = errors.New("several generations of processes share it")
 	}
-	return f.dumped > slack, nil
+	return f.dumped > s.forks.negligible(all), nil
 }
 
 func (s *Source) allowance(all []sized) uint64 { return allowance(s.forks.footprint(all), s.Limit) }
