@@ -43,6 +43,7 @@ Only a fork shares anonymous pages, and every restored process is forked from th
 - **Runs are cut only where Linux could never merge,** by `anon_vma` and offset. So a worker's own heap beside the shared one is inherited, and not copied. A piece joins a pool if it shares over 1/32 of its pages.
 - **The freeze takes on the rest:** small processes, a fork of the last moment, and trees with `O_DIRECT` or io_uring. They need no userfaultfd, since all their pages go in the last round. So a move no longer waits for a snapshot's fork to end.
 - **Shared pages stay small** unless the source's were huge. A huge page stays whole while any process has a part of it, so each later write would cost a page more.
+- **Written pages of a file** cannot come from the arena. They were patched into each process, so a tree that shares much now leaves them to CRIU.
 - **Several generations** can share different pages at one address, and a pool keeps one. If the forecast says that CRIU does better, CRIU gets the tree.
 
 ## Huge pages

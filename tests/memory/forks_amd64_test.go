@@ -64,6 +64,7 @@ func TestPagesThatAreNotCopiedAheadStayShared(t *testing.T) {
 		"writes that cannot be tracked":       "32 4 direct",
 		"processes too small to be tracked":   "1 40",
 		"more processes than are tracked":     "3 140",
+		"written pages of a file":             "32 4 same-bounds area-below file",
 		"several generations":                 "64 4 same-bounds area-below generations",
 		"a target that cannot bequeath pages": "32 4 same-bounds area-below watches-parent",
 	} {

@@ -61,6 +61,10 @@ int main(int argc, char **argv) {
 	sigset_t go;
 	sigemptyset(&go), sigaddset(&go, SIGUSR1), sigprocmask(SIG_BLOCK, &go, 0);
 	need(pipe(settled) == 0 && mmap(model, size, RW, ANON | MAP_FIXED, -1, 0) == model);
+	if (has("file")) {
+		int fd = open("/run/model", O_RDWR | O_CREAT, 0600);
+		need(ftruncate(fd, size) == 0 && mmap(model, size, RW, MAP_PRIVATE | MAP_FIXED, fd, 0) == model && close(fd) == 0);
+	}
 	if (has("huge")) madvise(model, size, MADV_HUGEPAGE);
 	fill(model, size, PAGE);
 	if (has("direct")) need(open("/proc/self/exe", O_RDONLY | O_DIRECT) >= 0);

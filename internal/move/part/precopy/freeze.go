@@ -65,7 +65,7 @@ func (s *Source) freezePrivate(processes []Process) error {
 				runs = runs[1:]
 			}
 		}
-		s.unwanted = append(s.unwanted, t.findPatches(f.areas, nil)...)
+		s.unwanted = append(s.unwanted, t.findPatches(s.patchable(f.areas, s.frozenSizes), nil)...)
 		for _, p := range t.patches {
 			f.Areas = append(f.Areas, Area{Staged: p.runs[0]})
 		}

@@ -25,8 +25,7 @@ func (t *tracker) findPatches(areas []area, free *Span) (unwanted []Span) {
 	old := t.patches
 	t.patches = nil
 	for _, a := range areas {
-		// CRIU can keep such pages shared with a parent's, where a patch would give each process a copy.
-		if t.pooled || a.anonymous() || a.flags&(readable|writable|executable|mayBeShared|hugeTLB) != readable|writable || a.Size() < smallestPatch || a.Size() > annex.Size() {
+		if a.anonymous() || a.flags&(readable|writable|executable|mayBeShared|hugeTLB) != readable|writable || a.Size() < smallestPatch || a.Size() > annex.Size() {
 			continue
 		}
 		data, err := t.pagemap.copied(a.Span)
@@ -46,6 +45,15 @@ func (t *tracker) findPatches(areas []area, free *Span) (unwanted []Span) {
 		unwanted = append(unwanted, p.unwanted(nil)...)
 	}
 	return unwanted
+}
+
+// patchable returns the areas in which findPatches may look. A patch gives each process a copy, so a tree that shares much
+// has none. CRIU keeps such pages shared.
+func (s *Source) patchable(areas []area, all []sized) []area {
+	if s.forks.saveMuch(all) {
+		return nil
+	}
+	return areas
 }
 
 func (t *tracker) comparePatches() (changes []change) {

@@ -220,7 +220,7 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 			return err
 		}
 		found, writers = append(found, f), append(writers, t.PID)
-		s.unwanted = append(s.unwanted, t.findPatches(areas[t], &s.annex)...)
+		s.unwanted = append(s.unwanted, t.findPatches(s.patchable(areas[t], large), &s.annex)...)
 		r.changes = append(r.changes, t.comparePatches()...)
 	}
 	r.changes = append(changesOf(found), r.changes...)
