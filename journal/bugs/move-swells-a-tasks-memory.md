@@ -25,6 +25,7 @@ Sharing is measured only in a tree whose processes, but for the largest, have mo
 **A wrong guess.** The report said that CRIU shares only areas with equal bounds, and that threads change those. So did the first forecast, and it passed gunicorn. But its bounds *are* equal.
 `prepare_cow_vmas_for` steps through both lists in turn, and passes over an area if only the child has one just below it. A thread's stack is such an area. Releases 4.2.1 and 4.3 both do so.
 The source now gives the parent's image an unmapped entry there (`pairing.go`). That keeps gunicorn at 167 MiB where pools cannot be had: on Linux before 6.7, and towards a host of 0.6. Each process's pages are still sent in the freeze.
+An independent test then found a second miss: once CRIU has dumped a descriptor of a mapped file, later mappings of it get another id, and are not paired. Those now take the parent's id.
 
 Only a fork shares anonymous pages, and every restored process is forked from the CRIU that holds the arena. So the question was how to give each process its own differences.
 
@@ -72,7 +73,7 @@ Of the third row's 390 ms, 110 are the dump beside the last comparison of frames
 
 ## What is left
 
-- Pages that processes have at different addresses, or that KSM has merged, are not kept shared. Such a task is refused if that matters.
+- Pages that processes have at different addresses, as after a worker's `realloc` of a large shared array, or that KSM has merged, are not kept shared. Such a task is refused if that matters.
 - A target still reserves a shared page once for each process, as its fallback needs.
 - A target that cannot bequeath pages is not foreseen. There the comparison aborts the move, after its freeze.
 

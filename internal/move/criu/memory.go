@@ -28,9 +28,10 @@ type departure struct {
 	*precopy.Source
 	jobs errgroup.Group
 	screen
-	warned bool
-	rings  []ring
-	code   map[int]sharedCode // by the processes' own ids
+	warned    bool
+	processes []precopy.Process // in the freeze
+	rings     []ring
+	code      map[int]sharedCode // by the processes' own ids
 }
 
 // parentsFirst lists a tree's processes.
@@ -80,6 +81,7 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 	if err != nil {
 		return err
 	}
+	d.processes = processes
 	smaps, err := d.Freeze(processes)
 	if err != nil {
 		return err
@@ -151,7 +153,7 @@ func (d *departure) correct(images Images) error {
 	if !d.SharesMuch() {
 		return nil
 	}
-	return helpPairing(images)
+	return helpPairing(images, d.processes)
 }
 
 // spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is

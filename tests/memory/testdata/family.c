@@ -63,7 +63,7 @@ int main(int argc, char **argv) {
 	need(pipe(settled) == 0 && mmap(model, size, RW, ANON | MAP_FIXED, -1, 0) == model);
 	if (has("file")) {
 		int fd = open("/run/model", O_RDWR | O_CREAT, 0600);
-		need(ftruncate(fd, size) == 0 && mmap(model, size, RW, MAP_PRIVATE | MAP_FIXED, fd, 0) == model && close(fd) == 0);
+		need(ftruncate(fd, size) == 0 && mmap(model, size, RW, MAP_PRIVATE | MAP_FIXED, fd, 0) == model);
 	}
 	if (has("huge")) madvise(model, size, MADV_HUGEPAGE);
 	fill(model, size, PAGE);
