@@ -55,6 +55,9 @@ Only a fork shares anonymous pages, and every restored process is forked from th
 | `PR_SET_THP_DISABLE` in the restorer throughout | It forbids the collapse too, which takes a freeze of 1 GiB from 150–220 ms to 80. |
 | **That setting, lifted while whole blocks arrive** | **Chosen.** A change waits for the puts under way. It is done on every machine, so that every test runs it. |
 
+That first let whole blocks and lone pages take turns. Its test failed once in 50 runs, with 4 MiB too many, presumably since `khugepaged` had come by while huge pages were on.
+So a round now sends its whole blocks first, and where the setting is `always` they stay off after the first lone page. Memory that a task gains in later rounds then has small pages there.
+
 CRIU's own pages swell in the same way. Where any size of huge page is `always`, its images say that they are off, and each restored process is given its setting back.
 The test machines cannot show that swelling, so the test shows the target another setting, and checks only what it gives back. `khugepaged` may later fill a moved task's sparse areas, as it would any process's on that host.
 
@@ -69,7 +72,19 @@ Five moves each through the rig of `tests/memory`, on four cores of a busy machi
 | 512 MiB shared by five, and 85 MiB in each worker | 4,772, and it grew from 854 to 2,818 MiB | 317–560, and it stayed |
 | 41 processes of 1 MiB, with differing bounds | 470–634, and 47 MiB sent | 674–795, and 12 MiB sent |
 
-Of the third row's 390 ms, 110 are the dump beside the last comparison of frames, 130 are five forks of small pages, 75 the overlays and 30 the measurement. A standby process could do the forks before the freeze.
+Real programs under Podman and load, with two moves each. The earlier figures are the operator's, on three cores.
+
+| Program | MiB, and after each move | Freeze, ms | Earlier |
+|---|---|---|---|
+| nginx | 3, 3, 3 | 207–247 | |
+| PHP-FPM | 8, 9, 9 | 291–309 | |
+| uWSGI | 36, 37, 37 | 286–311 | It grew to 94 |
+| Celery | 90, 90, 90 | 342–343 | |
+| gunicorn | 82, 86, 86 | 261–280 | |
+| gunicorn `--preload`, 400 MiB, limit 1 GiB | 451, 462, 480 | 511–512 | Each restore was killed |
+| gunicorn `--preload`, 1 GiB | 1,084 throughout | 712–785 | Frozen for 13.3 s |
+
+In a freeze of 390 ms for the five that share 512 MiB, 110 are the dump beside the last comparison of frames, 130 are five forks of small pages, 75 the overlays and 30 the measurement. A standby process could do the forks before the freeze.
 
 ## What is left
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,15 +23,17 @@ type holder struct {
 	process  int // a pidfd
 	pagemap  pagemap
 	objects  []Span
-	dropping sync.Mutex // since it can have only one tracer
-	hadHuge  bool       // it has been allowed huge pages at some time
+	dropping sync.Mutex  // since it can have only one tracer
+	hadHuge  bool        // it has been allowed huge pages at some time
+	eager    bool        // the machine gives huge pages unasked
+	hasSmall atomic.Bool // it has been given less than a whole huge page
 }
 
 func newHolder(pid int) (*holder, error) {
 	if !comesToWait(pid) {
 		return nil, errors.New("CRIU does not wait for a request")
 	}
-	h := &holder{pid: pid}
+	h := &holder{pid: pid, eager: HugePagesUnasked()}
 	var errs [4]error
 	errs[0] = trace.Intercept(pid, func(c *trace.Caller) error {
 		const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE | unix.MAP_FIXED_NOREPLACE
@@ -69,6 +72,9 @@ func comesToWait(pid int) bool {
 // allowHuge keeps a lone page from taking a huge one, as it would where the machine's setting is "always". Advice would do
 // that too, but no call takes it off an area again. CRIU gives each process its own setting back.
 func (h *holder) allowHuge(allowed bool) error {
+	if h.eager && h.hasSmall.Load() { // khugepaged could fill the sparse blocks meanwhile, so they stay off.
+		return nil
+	}
 	h.hadHuge = h.hadHuge || allowed
 	return setHugePages(h.pid, allowed)
 }
@@ -84,6 +90,9 @@ func setHugePages(pid int, allowed bool) error {
 }
 
 func (h *holder) put(spans set, data []byte, whole bool) error {
+	if !whole {
+		h.hasSmall.Store(true)
+	}
 	// A fork copies a huge page's entry 512 times faster. Unlike MADV_HUGEPAGE, this leaves no flag on the area. It needs a page.
 	if whole && h.write(set{{spans[0].Start, spans[0].Start + page}}, data[:page]) == nil {
 		collapse(h.process, spans[0])

@@ -26,6 +26,7 @@ func newHeldStage(t *testing.T) *Stage {
 	if must(s.open(set{Arena})); !s.Inheritable() {
 		t.Skip("this machine cannot map the arena")
 	}
+	s.store.(*holder).eager = true
 	must(0, trace.Intercept(s.Restorer, func(c *trace.Caller) error {
 		return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_HUGEPAGE)
 	}))

@@ -32,10 +32,28 @@ func batchesOf(changes []change) (all []batch) {
 	return all
 }
 
+// isHuge reports whether the batch is a whole block that may become a huge page.
+func (b *batch) isHuge() bool {
+	return b.size == huge && len(overlapping(b.small, b.parts[0].Span)) == 0
+}
+
+// hugeFirst orders a round. Some targets make no huge page once they have a small one.
+func hugeFirst(batches []batch) (whole []batch) {
+	var rest []batch
+	for _, b := range batches {
+		if b.isHuge() {
+			whole = append(whole, b)
+		} else {
+			rest = append(rest, b)
+		}
+	}
+	return append(whole, rest...)
+}
+
 // encode reads the batch's pages into a frame.
 func (b *batch) encode(buffer []byte, frozen bool) []byte {
 	o, spans := opPut, make([]Span, len(b.parts))
-	if b.size == huge && !frozen && !slices.ContainsFunc(b.small, b.parts[0].Meets) { // finding one can take the target long
+	if !frozen && b.isHuge() { // finding one can take the target long
 		o = opPutHuge
 	}
 	for i, part := range b.parts {
@@ -55,7 +73,7 @@ func (b *batch) encode(buffer []byte, frozen bool) []byte {
 
 // send writes the frames for some changes.
 func (s *Source) send(ctx context.Context, to io.Writer, changes []change, frozen bool, checkNoPins func() error) error {
-	batches := batchesOf(changes)
+	batches := hugeFirst(batchesOf(changes))
 	for _, c := range changes {
 		s.unwanted = append(s.unwanted, c.drop...)
 	}

@@ -131,9 +131,6 @@ func (r *receiver) apply(f *frame) (err error) {
 		if err := r.puts.Wait(); err != nil {
 			return err
 		}
-		if err := r.expectHuge(false); err != nil { // since khugepaged could fill sparse parts of the arena between rounds
-			return err
-		}
 		return r.arrange(f.Op, f.spans)
 	}
 	if into == r.store {
