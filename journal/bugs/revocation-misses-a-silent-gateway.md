@@ -9,3 +9,6 @@
 **Dropped on paper.** With a refusal here too, each revocation would wait for the other. It needs a request that names both, or an identity that every user can read.
 
 **Test.** `revocation-misses-a-silent-gateway` is expected to fail.
+
+**Two more inputs.** A gateway that was shut down, and so is off, is missed in the same way (`revocation-misses-a-gateway-that-was-shut-down`, expected to fail).
+And the refusal beside a stopped agent looked the host up only by its own name, so naming the machine by its token passed it by. That is fixed (`revocation-by-a-tokens-name-misses-a-gateway`).

@@ -71,13 +71,6 @@ bugs:
     text: >-
       A moved file has a new time of birth, which a running program may take for another file. A JVM with an open Lucene index is therefore refused a live move. Move such tasks cold.
     scripts: [move-closes-a-lucene-index]
-  - name: unix-connection-loses-its-listeners-name
-    kind: wrong answer
-    text: >-
-      After a live move, `getsockname` and `getpeername` give an empty or abstract name, and not the listener's, for a Unix connection that was accepted before it. Its data flows as before.
-    scripts: [move-renames-a-unix-connection]
-    tests:
-      - {package: tests/memory, name: TestAnAcceptedUnixConnectionKeepsItsName}
   - name: move-gives-a-port-to-a-first-ipv4-socket
     kind: wrong answer
     text: >-
@@ -137,6 +130,11 @@ bugs:
     text: >-
       After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
     scripts: [restore-readmits-a-revoked-machine-that-rejoined]
+  - name: revocation-misses-a-gateway-that-was-shut-down
+    kind: hole
+    text: >-
+      A revocation misses a gateway or Go program with its own certificate on that machine, if that host is off. Retire that host, and revoke its name too.
+    scripts: [revocation-misses-a-gateway-that-was-shut-down]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -326,11 +324,6 @@ bugs:
     text: >-
       If a move leaves its hosts short of CPU, a TCP upload that uses BBR over a lossy path slows down, and can crawl for up to 5 s after the commit. No byte is lost. Leave hosts spare CPU for moves.
     scripts: [tcp-sleeps-after-a-long-freeze]
-  - name: many-unix-connections-lengthen-the-freeze
-    kind: other promise
-    text: >-
-      Each accepted Unix connection between two processes of a task adds about 15 ms to its freeze. With some 2,000, the task is frozen for 30 s and the move aborts. Move such a task cold.
-    scripts: [many-unix-connections-lengthen-the-freeze]
   - name: lsof-makes-a-busy-node-unmovable
     kind: other promise
     text: >-
@@ -341,16 +334,6 @@ bugs:
     text: >-
       If agents run under `ulimit -s unlimited`, live moves of a current Node abort at random with "cannot allocate memory". The task runs on. Give the agents a finite limit.
     scripts: [node-aborts-where-the-stack-has-no-limit]
-  - name: agents-restart-leaves-a-link-watcher-unmovable
-    kind: other promise
-    text: >-
-      An agent's restart leaves a message in a task's netlink socket that hears of links. Until the task reads it, its live moves abort, though a dry run says live. Move it cold.
-    scripts: [agents-restart-leaves-a-link-watcher-unmovable]
-  - name: server-out-of-descriptors-never-moves
-    kind: other promise
-    text: >-
-      Live moves abort for a process that has reached or nearly reached its soft limit of descriptors, though a dry run says live. Raise the limit with `prlimit`, so that 4 are free.
-    scripts: [server-out-of-descriptors-never-moves]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

@@ -38,8 +38,14 @@ func (op *Revoke) anchor(m *Machine) *Host {
 	return beside
 }
 
-func (m *Machine) hasHost(member string) bool {
-	return slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.Member == member && !h.Retired })
+func (m *Machine) hasHost(member string) bool { return m.hostOf(member) != nil }
+
+// hostOf returns a host that has a member's certificate, or nil.
+func (m *Machine) hostOf(member string) *Host {
+	if i := slices.IndexFunc(m.hosts, func(h *Host) bool { return h.Member == member && !h.Retired }); i >= 0 {
+		return m.hosts[i]
+	}
+	return nil
 }
 
 // WithoutRoot ends a machine's identity if root knows that machine by another.
@@ -69,7 +75,7 @@ func (m *Machine) DoubtsMachine(op Op) (refusal Outcome, doubted bool) {
 	if !revokes {
 		return refusal, false
 	}
-	named := m.byName[revoke.Name]
+	named := cmp.Or(m.byName[revoke.Name], m.hostOf(revoke.Name))
 	if named == nil || named.Retired || !named.Off && !named.Unreachable || named.machine == "" {
 		return refusal, false
 	}
