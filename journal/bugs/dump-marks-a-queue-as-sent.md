@@ -29,6 +29,9 @@ The scan acknowledges nothing new: it takes the answer before it looks at the qu
 **A wrong guess** was that the scan sees everything. Linux numbers an answer at its next byte if that is beyond the window by less than one unit of the receive scale, so a flight of one byte showed nothing.
 The kernel's field covers that for CRIU. A Go task that calls `tcprepair.Dump` itself must not do so while an urgent byte of its own is unacknowledged, and that package now says so.
 
+A run on Linux 6.1 under emulation found another. That kernel shuts a window only for a segment that is numbered later than the last, and the scan had taken the unchanged answer of any flight under 48 KiB for rounding.
+It now allows only the true unit, and so goes on to a later number.
+
 ## Ending the stall
 
 | Option | Result |

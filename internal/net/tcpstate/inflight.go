@@ -45,12 +45,14 @@ func newFlight(s socket, answer segment.Segment) flight {
 // beyondWindow returns how far a socket's answers are numbered before its next byte. They stay within the peer's window,
 // unless the difference is only that of rounding.
 func (s socket) beyondWindow() uint32 {
-	rounding := uint32(1) << (s.scales >> 4)
-	if s.inFlight() < s.info.Snd_wnd+rounding {
+	if s.inFlight() < s.info.Snd_wnd+s.rounding() {
 		return 0
 	}
 	return s.inFlight() - s.info.Snd_wnd
 }
+
+// rounding is the unit of the scale of its own window, which is the one that Linux allows for.
+func (s socket) rounding() uint32 { return 1 << (s.scales >> 4) }
 
 // seenUpTo returns the end of the bytes from the flight's start on that some segments have without a gap.
 func (f flight) seenUpTo(segments []segment.Segment) uint32 {
@@ -138,7 +140,7 @@ func (s *still) scan(f flight) (urgent, complete bool) {
 			return !segment.Before(answer.Seq(), f.End)
 		}
 		// Within the rounding of its last byte, it answers with that.
-		return answer.Seq() == f.Start+window || f.inFlight()-window < scanStep && answer.Seq() == f.End
+		return answer.Seq() == f.Start+window || f.inFlight()-window < f.rounding() && answer.Seq() == f.End
 	}
 	seq := f.expected
 	for complete = within(seq, 0); !complete && seq-f.expected < maxAhead; {
