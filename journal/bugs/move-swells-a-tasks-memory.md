@@ -89,6 +89,7 @@ In a freeze of 390 ms for the five that share 512 MiB, 110 are the dump beside t
 ## What is left
 
 - Pages that processes have at different addresses, as after a worker's `realloc` of a large shared array, or that KSM has merged, are not kept shared. Such a task is refused if that matters.
+- A source of 0.6 neither foresees nor measures. Its target adds the unmapped entries, which took one such move from 516 MiB to its old 116, but cannot help where the bounds or a file's ids differ.
 - A target still reserves a shared page once for each process, as its fallback needs.
 - A target that cannot bequeath pages is not foreseen. There the comparison aborts the move, after its freeze.
 

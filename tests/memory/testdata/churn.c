@@ -138,8 +138,6 @@ static void begin_hazards(void) {
 	pthread_t t;
 	if (has("direct")) pthread_create(&t, 0, read_directly, 0);
 	if (has("aio")) need(syscall(SYS_io_setup, 1, &(long){0}) == 0);
-	if (has("snapshot") && !fork())
-		for (;;) pause();
 }
 
 static void fill_bulk(void) {
