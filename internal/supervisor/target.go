@@ -38,7 +38,7 @@ func fileObstacles(found []*files.Obstacle) (all []mover.Obstacle) {
 }
 
 // Demands implements headroom.Forecaster.
-func (*Mover) Demands(needs []byte) ([]headroom.Demand, error) {
+func (m *Mover) Demands(needs []byte) ([]headroom.Demand, error) {
 	needs, _ = criu.CheckProcessor(needs) // of which CheckTarget tells
-	return files.Demands(needs)
+	return files.Demands(needs, m.dataDir)
 }

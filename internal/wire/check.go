@@ -103,6 +103,10 @@ type Assessment struct {
 // A Demand is what a task's files would take of one file system.
 type Demand struct{ Device, Need, Free uint64 }
 
+// RoomDevice is the Device of the file system that Room measures. A target that has any Demands has one for it, unless
+// it is of release 0.6, which gives that file system its own number.
+const RoomDevice = 0
+
 // MaxDemands fit in the place of Needs.
 const MaxDemands = 16
 

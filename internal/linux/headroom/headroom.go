@@ -73,6 +73,9 @@ func Disk(dir string) (uint64, error) { return diskAt(dir, lessSpare) }
 // A Demand is what a task's files would take of one file system.
 type Demand struct{ Device, Need, Free uint64 }
 
+// RoomDevice is the Device of the file system that has task-data-dir, which is the one that a host's room measures.
+const RoomDevice = 0
+
 // A Forecaster is a mover that can tell, from the needs in a source's report, which of this machine's file systems the task would fill.
 type Forecaster interface {
 	Demands(needs []byte) ([]Demand, error)

@@ -215,7 +215,9 @@ func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (o
 		}
 		t.replies[string(needs)] = reply
 	}
-	switch free, need := reply.Free.Minus(t.taken), f.assessment.AtTarget(cold); {
+	free, need := reply.Free.Minus(t.taken), f.assessment.AtTarget(cold)
+	need.Disk = max(need.Disk, held(&f.assessment, reply.Assessment.Demands).Disk) // its agent reserves the first in any case
+	switch {
 	case t.silent:
 		return fmt.Sprintf("host %q does not answer", t.Name), "bring it back, or add a host", nil
 	case f.Kind != wire.NamespaceKind: // a check names no kind, so the target has answered for its mover
@@ -244,11 +246,32 @@ func (t *target) noRoom(free, need wire.Resources) (obstacle, remedy string, err
 
 func within(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
 
+// held returns what a task will hold of a target's room. Its source divides its files by its own disks, and the target's
+// demands tell where they go there.
+func held(a *wire.Assessment, demands []wire.Demand) wire.Resources {
+	size := a.Held()
+	if !slices.ContainsFunc(demands, func(d wire.Demand) bool { return d.Device == wire.RoomDevice }) {
+		return size
+	}
+	rest := a.Size
+	for _, d := range demands {
+		if d.Device == wire.RoomDevice {
+			size.Disk += d.Need
+		} else {
+			rest = rest.Minus(wire.Resources{Disk: d.Need})
+		}
+	}
+	// The first counts twice what is on that disk at both ends. The second counts files that the target shares.
+	size.Disk = min(size.Disk, rest.Disk)
+	return size
+}
+
 // take counts a task on its target.
 func (r *run) take(t *target, f *Forecast) {
 	rest := r.targets[slices.Index(r.targets, t):]
-	t.Load, t.taken, t.paths = t.Load+1, t.taken.Plus(f.assessment.Held()), append(t.paths, f.assessment.Paths...)
-	for _, d := range t.replies[string(f.assessment.Needs)].Assessment.Demands {
+	demands := t.replies[string(f.assessment.Needs)].Assessment.Demands
+	t.Load, t.taken, t.paths = t.Load+1, t.taken.Plus(held(&f.assessment, demands)), append(t.paths, f.assessment.Paths...)
+	for _, d := range demands {
 		t.filled[d.Device] += d.Need
 	}
 	ahead, _ := slices.BinarySearchFunc(rest[1:], t, byRank)

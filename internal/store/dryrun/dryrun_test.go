@@ -18,6 +18,7 @@ func memory(bytes uint64) wire.Resources { return wire.Resources{Memory: bytes} 
 type fleet struct {
 	tasks     []wire.Assessment
 	free      [3]uint64
+	disk      uint64 // that each has free
 	allowCold bool
 	to        string          // planned for all
 	silent    state.HostID    // or zero
@@ -26,7 +27,7 @@ type fleet struct {
 }
 
 func (f fleet) ask(_ context.Context, host state.HostID, q wire.Check) (wire.CheckReply, error) {
-	reply := wire.CheckReply{Free: memory(f.free[host-1])}
+	reply := wire.CheckReply{Free: wire.Resources{Memory: f.free[host-1], Disk: f.disk}}
 	switch {
 	case host == f.silent:
 		return wire.CheckReply{}, driver.ErrNoAnswer
@@ -56,6 +57,10 @@ func TestForecasts(t *testing.T) {
 		return wire.Assessment{Size: memory(100), Obstacle: "it holds a key", Remedy: "drop it", Cold: policy}
 	}
 	at := func(paths ...string) wire.Assessment { return wire.Assessment{Paths: paths} }
+	disk := func(bytes uint64) wire.Resources { return wire.Resources{Disk: bytes} }
+	demands := func(room, other uint64) wire.Assessment {
+		return wire.Assessment{Demands: []wire.Demand{{Device: wire.RoomDevice, Need: room, Free: 10}, {Device: 1, Need: other, Free: 10}}}
+	}
 	movable := plain
 	movable.Cold = wire.ColdAllowed
 	for name, c := range map[string]struct {
@@ -79,6 +84,18 @@ func TestForecasts(t *testing.T) {
 		"another disk fills": {
 			fleet{tasks: tasks{plain, plain}, free: ample, to: "h2", arrival: wire.Assessment{Demands: []wire.Demand{{Device: 1, Need: 5, Free: 10}, {Device: 2, Need: 4, Free: 7}}}},
 			[]string{"live", `blocked : host "h2" has no room: it needs 4 B of disk, and 3 B is free`},
+		},
+		"the source's two disks are the target's one": {
+			fleet{tasks: tasks{{Size: disk(6)}, {Size: disk(6), OtherDisk: 6, Needs: []byte("bind")}}, disk: 10, to: "h2", arrival: demands(6, 0)},
+			[]string{"live", `blocked : host "h2" has no room: it needs 6 B of disk, and 4 B is free`},
+		},
+		"the source's one disk is the target's two": {
+			fleet{tasks: tasks{{Size: disk(6), Needs: []byte("bind")}, {Size: disk(6)}}, disk: 10, to: "h2", arrival: demands(0, 6)},
+			[]string{"live", "live"},
+		},
+		"one disk at both ends counts once": {
+			fleet{tasks: tasks{{Size: disk(5), Needs: []byte("bind")}, {Size: disk(5)}}, disk: 10, to: "h2", arrival: demands(5, 0)},
+			[]string{"live", "live"},
 		},
 		"a small task makes room for a checkpoint": {
 			fleet{tasks: tasks{{SourceExtra: memory(100)}, {SourceExtra: memory(101)}, plain}, free: [3]uint64{0, 999, 999}},

@@ -234,25 +234,41 @@ func CheckTarget(task Task, needs []byte) (obstacles []*Obstacle, err error) {
 	return obstacles, errors.Join(err, unread)
 }
 
-// Demands returns what the task whose survey had those needs would take of this machine's file systems.
-func Demands(needs []byte) (all []headroom.Demand, err error) {
+// Demands returns what the task whose survey had those needs would take of this machine's file systems. If there are any,
+// the first is of the one that has dataDir.
+func Demands(needs []byte, dataDir string) ([]headroom.Demand, error) {
+	var claims []claim
+	if err := eachClaim(needs, func(c claim, path string) {
+		if c.room && c.size > 0 {
+			claims = append(claims, claim{path: path, size: c.size})
+		}
+	}); err != nil || len(claims) == 0 {
+		return nil, err
+	}
 	mounts, err := readMounts()
 	if err != nil {
 		return nil, err
 	}
-	unread := eachClaim(needs, func(c claim, path string) {
-		if !c.room || c.size == 0 {
-			return
+	if dataDir, err = resolve(dataDir); err != nil {
+		return nil, err
+	}
+	var all []headroom.Demand
+	for _, c := range slices.Insert(claims, 0, claim{path: dataDir}) {
+		path, there, err := nearest(c.path)
+		if err != nil {
+			return nil, err
 		}
-		path, there, missing := nearest(path)
-		free, unmeasured := headroom.Disk(path)
-		err = errors.Join(err, missing, unmeasured)
 		device := mounts.systemOf(there)
 		if i := slices.IndexFunc(all, func(d headroom.Demand) bool { return d.Device == device }); i >= 0 {
 			all[i].Need += uint64(c.size)
-		} else {
-			all = append(all, headroom.Demand{Device: device, Need: uint64(c.size), Free: free})
+			continue
 		}
-	})
-	return all, errors.Join(err, unread)
+		free, err := headroom.Disk(path)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, headroom.Demand{Device: device, Need: uint64(c.size), Free: free})
+	}
+	all[0].Device = headroom.RoomDevice
+	return all, nil
 }
