@@ -13,9 +13,21 @@ An abort lets a client that has begun to delete finish, makes the record again, 
 
 **What failed.** The first version attached the new namespace before it waited for the client, whose DEL then removed it. The container ran, and its task was lost.
 
-**Still open.** A client that hears of the exit only after the restart, because it was paused, kills the new task by its id and deletes it. Its calls are those of an owner who means that, so nothing can refuse them.
-That is why `ctr run --rm`, the one such client that can be recognised, is still refused. `containerd-paused-client-deletes-a-restarted-container` shows it.
+**A paused client** heard of the exit only after the restart, and then killed the new task by its id and deleted it. containerd does not tell who waits, but that client has containerd's reply unread in its socket.
+So an abort now looks at containerd's end of each connection, by `pidfd_getfd` and `SIOCOUTQ`, and starts the containers only when every other process has been seen with nothing unread. Meanwhile they stay stopped and sheltered, and the agent's log names the process.
+`sock_diag` would be simpler, but lists only one network namespace. The price is that a suspended `ctr events` holds the restart up too.
 
-**Tests.** `TestOnlyTheCtrThatRunsAContainerRemovesIt`, and the scripts `containerd-cold-abort-loses-another-clients-container`, `containerd-client-that-names-a-container-blocks-its-cold-move` and `containerd-cold-abort-loses-an-rm-container`.
+Two things failed on the way:
+
+- At first the restart followed 100 ms after the client had read. On crowded cores the client was slower than that, and deleted the new task in 3 runs of 4. A client that has been behind now gets 5 s, or until it hangs up.
+- The source then kept its copy after a later move, in 2 runs of 8. I guessed that the move had met a note that still said Restarting, and was wrong. A restart after the move's end gets a new token, so the task has two notes, and the sweep gave the task's turn to the same one each time. It now takes a task's notes one by one.
+
+The script asked for the file the moment that the client had ended. It now first waits for the container to answer, as it did after the abort.
+
+**Still open.** A client that reads of the exit at once, and begins to delete only after the restart, leaves no trace in between. Its calls are those of an owner who means that, so nothing can refuse them.
+That is why `ctr run --rm`, the one such client that can be recognised, is still refused. `containerd-slow-client-deletes-a-restarted-container` shows it.
+To refuse every cold move while any client is connected would stop them on most hosts. The one cure is that containerd never sees the exit, which takes a stand-in above every container from its start.
+
+**Tests.** `TestOnlyTheCtrThatRunsAContainerRemovesIt`, `TestAClientIsBehindUntilItHasRead`, and the scripts `containerd-paused-client-deletes-a-restarted-container`, `containerd-cold-abort-loses-another-clients-container`, `containerd-client-that-names-a-container-blocks-its-cold-move` and `containerd-cold-abort-loses-an-rm-container`.
 
 **Cost.** One synced file and a few calls of containerd before a cold move's stop, not timed. An abort takes 5 s more if a client deletes the task and keeps the container.

@@ -59,6 +59,8 @@ type Mover struct {
 	notes  transit.Notes
 	engine func(transit.Engine, *turn) Engine
 	due    chan struct{} // asks for a sweep, and has room for one
+
+	laggards containerd.Laggards
 }
 
 // NewMover returns a mover, whose Tend must run.
@@ -350,6 +352,9 @@ func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 		return nil
 	}
 	err := m.inTurn(ctx, n.Task, enginePatience, func(ctx context.Context, turn *turn) error { return m.advanceNoted(ctx, turn, n.Token) })
+	if errors.Is(err, containerd.ErrClientBehind) {
+		return nil
+	}
 	if ctx.Err() != nil || errors.Is(err, syscall.ENOSPC) || err != nil && m.notes.CheckRoom() != nil { // a full disk passes too
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/engine/containerd"
@@ -64,9 +65,15 @@ func (m *Mover) sweep(ctx context.Context) error {
 	failures := make([]error, len(all))
 	var jobs errgroup.Group
 	jobs.SetLimit(sweepsAtOnce)
+	byTask := map[addr.ID][]int{}
 	for i, n := range all {
+		byTask[n.Task] = append(byTask[n.Task], i)
+	}
+	for _, notes := range byTask {
 		jobs.Go(func() error {
-			failures[i] = m.sweepOne(ctx, n)
+			for _, i := range notes { // one by one, or the same note could take the task's turn from another at every sweep
+				failures[i] = m.sweepOne(ctx, all[i])
+			}
 			return nil
 		})
 	}
@@ -173,7 +180,12 @@ func (m *Mover) start(ctx context.Context, engine Engine, n *transit.Note) error
 		return err
 	}
 	if n.Engine() == transit.Containerd {
-		containerd.AwaitClients(ctx, n)
+		if err := containerd.AwaitClients(ctx, n, &m.laggards); errors.Is(err, containerd.ErrClientBehind) {
+			m.poke() // since that call has done the waiting
+			return err
+		} else if err != nil {
+			m.Logger.Warn("cannot tell whether containerd's clients have heard of a stop", "task", n.Task, "err", err)
+		}
 	}
 	if err := m.saveWithNamespace(n); err != nil {
 		return err

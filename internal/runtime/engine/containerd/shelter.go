@@ -149,7 +149,15 @@ func setSnapshot(ctx context.Context, c *client.Client, id, key string) error {
 
 // AwaitClients lets those that have begun to clear up after a stopped container finish. They name its task and its
 // network by its id, and so would take those of its restart too. Deleting its record comes last, if at all.
-func AwaitClients(ctx context.Context, n *transit.Note) {
+// It fails with [ErrClientBehind] if one has not heard of the stop in time. After any other error it has waited as well as it can.
+func AwaitClients(ctx context.Context, n *transit.Note, laggards *Laggards) error {
+	heard, cancelHeard := context.WithTimeout(ctx, clientPatience)
+	defer cancelHeard()
+	wait.For(heard, clientGrace) // in which containerd tells of the exit
+	unseen := laggards.await(heard)
+	if errors.Is(unseen, ErrClientBehind) {
+		return unseen
+	}
 	ctx, cancel := context.WithTimeout(ctx, clientPatience)
 	defer cancel()
 	busy := func(c client.Container, _ map[string]string) error {
@@ -162,6 +170,7 @@ func AwaitClients(ctx context.Context, n *transit.Note) {
 	for pause := clientGrace; wait.For(ctx, pause) && each(ctx, n, busy) != nil; { // it may have only just ended
 		pause = clientPoll
 	}
+	return unseen
 }
 
 // revive makes the deleted records of containers that the move has stopped, as yet without their snapshots.
