@@ -58,7 +58,7 @@ What is left is the machine's by rule: a directory that nobody declared and in w
 
 ## One direction
 
-A mover's stream has no way back. So the source describes, and the target decides: even the source's own refusals travel as "unless you share this". Remote storage is never sent, and is proved by a probe file.
+A mover's stream has no way back. So the source describes, and the target decides: even the source's own refusals travel as "unless you share this". Remote storage is never sent, and is [proved by a probe file](bugs/storage-was-shared-by-guess.md).
 Local storage is shared only under one kernel. There the target answers through the storage, with a lock on one byte of the directory, which leaves nothing behind.
 
 Files are written in place, with a journal, and not staged and renamed. A staged directory cannot be renamed onto a mount point, and writing in place is what keeps two arrivals from both finding a path free.

@@ -9,13 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// cutDisk drops what a mounted image has not synced, and mounts what is left in its place.
-func cutDisk(t *testing.T, image, point string) {
+// shutDown makes a mounted image drop what it has not synced, as a power cut does.
+func shutDown(t *testing.T, point string) {
 	t.Helper()
-	const shutDown, noFlush = 0x8004587d, 2
+	const request, noFlush = 0x8004587d, 2
 	top, err := os.Open(point)
 	must(t, err)
-	must(t, unix.IoctlSetPointerInt(int(top.Fd()), shutDown, noFlush), top.Close())
+	must(t, unix.IoctlSetPointerInt(int(top.Fd()), request, noFlush), top.Close())
+}
+
+func remount(t *testing.T, image, point string) {
+	t.Helper()
 	shell(t, "/", "umount "+point+"; mount -o loop "+image+" "+point)
 }
 
@@ -41,7 +45,8 @@ func TestTheEndOfAnArrivalOutlastsAPowerCut(t *testing.T) {
 			} else {
 				m.abort(t)
 			}
-			cutDisk(t, image, point)
+			shutDown(t, point)
+			remount(t, image, point)
 			alike(t, want, contents(t, point))
 		}
 	}
@@ -75,10 +80,36 @@ func TestAPowerCutBringsBackNoHiddenName(t *testing.T) {
 	}
 	m.commit(t)
 	spool(b.dir, kept)
-	cutDisk(t, image, filepath.Dir(b.dir))
+	shutDown(t, filepath.Dir(b.dir))
+	remount(t, image, filepath.Dir(b.dir))
 	for rel := range picture(t, b.dir) {
 		if isHidden(rel) {
 			t.Error(rel, "is back")
+		}
+	}
+}
+
+func TestATaskMovesBackToASourceThatLostPowerAtTheCommit(t *testing.T) {
+	needs(t, "mkfs.ext4", "mkfs.xfs", "mkfs.btrfs")
+	if !isolated(t) {
+		return
+	}
+	for kind, mkfs := range disks {
+		for _, cold := range []bool{false, true} {
+			t.Log("on", kind, "the move is cold:", cold)
+			a, b := pair(t, Tree{Kind: Bind})
+			a.task.Cold = cold
+			image := mountDisk(t, mkfs, filepath.Dir(a.dir))
+			shell(t, fill(t, a.dir, "index", "old", "spool/job", "done"), "sync -f .; echo new >index; rm spool/job")
+			m := begin(a, b)
+			must(t, m.step(false), m.step(true), m.receiver.Keep())
+			if !cold { // as the target restores the task
+				m.sender.recording.Wait()
+			}
+			shutDown(t, filepath.Dir(a.dir))
+			must(t, m.sender.close())
+			remount(t, image, filepath.Dir(a.dir))
+			must(t, carry(t, b, a))
 		}
 	}
 }

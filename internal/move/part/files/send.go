@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	// Before it sends over largeCopy, a source gives the target bellTime to say that it shares the files.
 	largeCopy = 8 << 20
 	bellTime  = 200 * time.Millisecond
+	// coldSyncTimeout is how long a stopped task waits for the source's disk, which may be the reason that it is leaving.
+	coldSyncTimeout = 5 * time.Second
 	// maxBells bounds the descriptors that this takes.
 	maxBells = 256
 	// maxHistory is how many moves ago a task may have left a machine, and still know its files there.
@@ -102,7 +105,24 @@ func (s *Sender) Send(ctx context.Context, to io.Writer) error {
 		return err
 	}
 	s.recordLeftovers() // now, since this process may not live to hear the outcome
+	// A live task does not wait for the source's disk, which has the target's restore in which to finish. A cold move commits at once.
+	if s.task.Cold {
+		s.awaitRecording(ctx)
+	}
 	return nil
+}
+
+// awaitRecording keeps the move from being taken for stalled while the disk writes.
+func (s *Sender) awaitRecording(ctx context.Context) {
+	waiting, recorded := context.WithTimeout(ctx, coldSyncTimeout)
+	defer recorded()
+	go func() {
+		s.recording.Wait()
+		recorded()
+	}()
+	for wait.For(waiting, time.Second) {
+		mover.Progress(ctx)
+	}
 }
 
 // A pass is the state of one round.
@@ -480,6 +500,8 @@ func (s *Sender) recordLeftovers() {
 	for _, n := range s.leftovers() {
 		left[n.path] = s.asSent(n)
 	}
+	// The files must fit their record after a power cut, or a move back is refused. Ignore errors: the task does not need them.
+	s.recording.Go(func() { _ = syncPaths(slices.Collect(maps.Keys(left))) })
 	last := len(s.history) - 1
 	draft, err := s.task.Ledger.draft(record{history: s.history[:last], token: s.history[last], left: left})
 	if s.recordErr = errors.Join(s.recordErr, err); err == nil {
@@ -503,14 +525,14 @@ func (s *Sender) Stayed() error {
 func (s *Sender) Left(certainly bool) error {
 	s.recording.Wait()
 	err := s.task.Ledger.settle()
-	var paths []string
+	var removed []string
 	if certainly && !s.leaves {
 		err = errors.Join(err, s.dropRecord())
 	}
 	for _, n := range s.leftovers() {
-		paths = append(paths, n.path)
 		temporary := n.use.has(made) && n.isRegular() && (n.channel.inMemory || isTemporary(filepath.Dir(n.path)))
 		if certainly && s.leaves && temporary && n.channel.ahead {
+			removed = append(removed, n.path)
 			err = errors.Join(err, n.channel.at(n.rel, func(at spot) error {
 				if now, err := at.stat(); err != nil || !s.asSent(n).fits(at, now) {
 					return nil
@@ -519,8 +541,7 @@ func (s *Sender) Left(certainly bool) error {
 			}))
 		}
 	}
-	_ = syncPaths(paths) // so that they fit their record after a power cut, though the task no longer depends on them
-	return errors.Join(err, s.close())
+	return errors.Join(err, syncPaths(removed), s.close())
 }
 
 // dropRecord spares one that the target has written, since two hosts of one machine have one ledger.
