@@ -339,6 +339,7 @@ rules:
 - {apiGroups: [""], resources: [pods/eviction], verbs: [create]} # perch drain
 - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # the taint of perch cordon
 - {apiGroups: [""], resources: [persistentvolumeclaims, namespaces], verbs: [get]}
+- {apiGroups: [node.k8s.io], resources: [runtimeclasses], verbs: [get]} # whether the setting names one
 # What a pod owns is handed to its twin.
 - {apiGroups: [""], resources: [configmaps, services, persistentvolumeclaims], verbs: [list, patch]}
 - {apiGroups: [batch], resources: [jobs], verbs: [list, patch]}
@@ -387,15 +388,17 @@ spec:
       topologySpreadConstraints:
       - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: perch-controller}}}
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
-      volumes: [{name: keys, secret: {secretName: perch-scheduler-keys, defaultMode: 0440}}]
+      volumes:
+      - {name: keys, secret: {secretName: perch-scheduler-keys, defaultMode: 0440}}
+      - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: controller
         image: localhost/perch:0.6
         args: [controller]
-        envFrom: [{configMapRef: {name: perch, optional: true}}]
+        terminationMessagePolicy: FallbackToLogsOnError # so that kubectl describe shows a setting that it refuses
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
         resources: {requests: {cpu: 100m, memory: 128Mi}}
-        volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}]
+        volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}, {name: settings, mountPath: /settings}]
         ports: [{name: metrics, containerPort: 8080}]
         readinessProbe: {httpGet: {path: /readyz, port: 8081}, periodSeconds: 2, timeoutSeconds: 5}
         lifecycle: {preStop: {sleep: {seconds: 5}}} # until the API server has stopped calling it
@@ -495,6 +498,7 @@ spec:
       volumes:
       - {name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}
       - {name: containers, hostPath: {path: /run/perch-runc, type: DirectoryOrCreate}} # which pods are frozen, and which twins deleted
+      - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: services
         image: localhost/perch:0.6
@@ -502,11 +506,14 @@ spec:
         env:
         - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
         - {name: IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
-        envFrom: [{configMapRef: {name: perch, optional: true}}]
+        terminationMessagePolicy: FallbackToLogsOnError
         securityContext:
           readOnlyRootFilesystem: true
           # SYS_ADMIN finds its predecessor's programs. The last two reach the UDP sockets whose backend has left.
           capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN, SYS_PTRACE, DAC_READ_SEARCH]}
         resources: {requests: {cpu: 10m, memory: 64Mi}}
-        volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}, {name: containers, mountPath: /run/perch-runc}]
+        volumeMounts:
+        - {name: cgroup, mountPath: /cgroup, readOnly: true}
+        - {name: containers, mountPath: /run/perch-runc}
+        - {name: settings, mountPath: /settings}
         lifecycle: {preStop: {sleep: {seconds: 2}}} # An upgrade also stops the agent, whose return it then waits for.

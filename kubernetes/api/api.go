@@ -25,6 +25,9 @@ const (
 	RunsAsKey = "perch.example/runs-as"
 )
 
+// RuntimeClass is the one that the manifest creates, which calls perch-runc.
+const RuntimeClass = "perch"
+
 // A Policy says what an eviction does to a pod.
 type Policy string
 

@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"time"
 
 	"github.com/go-logr/logr"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/client-go/kubernetes/scheme"
@@ -33,6 +31,7 @@ import (
 	"perch.example/perch/kubernetes/internal/controller"
 	"perch.example/perch/kubernetes/internal/node"
 	"perch.example/perch/kubernetes/internal/services"
+	"perch.example/perch/kubernetes/internal/settings"
 )
 
 func main() {
@@ -41,39 +40,26 @@ func main() {
 	klog.SetSlogLogger(slog.Default())
 	api.AddToScheme(scheme.Scheme)
 
-	root := &cobra.Command{Use: "perch-kubernetes", Short: "Move pods with their connections", SilenceUsage: true, PersistentPreRunE: readEnvironment}
+	root := &cobra.Command{Use: "perch-kubernetes", Short: "Move pods with their connections", SilenceUsage: true}
 	root.AddCommand(controllerCommand(), servicesCommand(), agentCommand())
 	if root.ExecuteContext(signals.SetupSignalHandler()) != nil {
 		os.Exit(1)
 	}
 }
 
-// readEnvironment takes a flag that was not given from the variable of the same name, which is a key of the ConfigMap perch.
-func readEnvironment(cmd *cobra.Command, _ []string) (failed error) {
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if value, set := os.LookupEnv(f.Name); set && !f.Changed {
-			failed = errors.Join(failed, cmd.Flags().Set(f.Name, value))
-		}
-	})
-	return failed
-}
+// settingsDir is where the manifest mounts the ConfigMap perch.
+const settingsDir = "/settings"
 
 func controllerCommand() *cobra.Command {
 	var cfg controller.Config
 	cmd := &cobra.Command{Use: "controller", Short: "Answer evictions by moving pods", Args: cobra.NoArgs}
 	f := cmd.Flags()
-	f.StringVar((*string)(&cfg.Default), "default", string(api.Always), "the `policy` of a pod that has the RuntimeClass and no annotation: always, prefer or never")
-	f.StringVar(&cfg.RuntimeClass, "runtime-class", "perch", "the RuntimeClass that calls perch-runc; empty if the default runtime does")
-	f.IntVar(&cfg.Parallel, "parallel", 2, "how many pods may leave a node at once")
-	f.DurationVar(&cfg.ScheduleTimeout, "schedule-timeout", 30*time.Second, "how long a twin may wait for a node")
-	f.DurationVar(&cfg.StartTimeout, "start-timeout", 10*time.Minute, "how long a twin may take to get ready")
+	dir := f.String("settings", settingsDir, "the `directory` with the ConfigMap perch")
 	keys := f.String("cluster", "/keys", "the `directory` with a scheduler's keys")
 	f.StringVar(&cfg.Home, "namespace", "perch-system", "the namespace that it runs in")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if !cfg.Default.Valid() {
-			return fmt.Errorf("--default must be always, prefer or never, and is %q", cfg.Default)
-		} else if cfg.Parallel < 1 {
-			return errors.New("--parallel must be at least 1")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Settings, err = settings.Read(*dir); err != nil {
+			return err
 		}
 		return runController(cmd.Context(), cfg, *keys)
 	}
@@ -130,18 +116,15 @@ func servicesCommand() *cobra.Command {
 	f.StringVar(&cfg.Node, "node", "", "the node's name")
 	f.StringVar(&cfg.Cgroup, "cgroup", "/cgroup", "where the node's cgroups are mounted")
 	f.StringVar(&cfg.Agent, "agent", "", "the `IP:PORT` of the agent's /livez")
-	outside := f.StringSlice("outside", nil, "the `prefixes` that pods reach through gateways")
+	dir := f.String("settings", settingsDir, "the `directory` with the ConfigMap perch")
 	remove := f.Bool("remove", false, "end the translation on this node, and exit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *remove {
 			return services.Remove(cfg.Cgroup)
 		}
-		for _, text := range *outside {
-			prefix, err := netip.ParsePrefix(text)
-			if err != nil {
-				return fmt.Errorf("--outside: %w", err)
-			}
-			cfg.Outside = append(cfg.Outside, prefix)
+		var err error
+		if cfg.Outside, err = settings.ReadOutside(*dir); err != nil {
+			return err
 		}
 		rest, err := config.GetConfig()
 		if err != nil {

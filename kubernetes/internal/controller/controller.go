@@ -32,6 +32,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/kubernetes/internal/settings"
 )
 
 // workers is high because each waits for its move's turn, and then for the move.
@@ -55,16 +56,9 @@ type Store interface {
 
 // Config has the cluster's settings.
 type Config struct {
-	// Default is the policy of a pod that has RuntimeClass and no annotation.
-	Default api.Policy
-	// RuntimeClass is the one that calls perch-runc. Empty means that the default runtime does.
-	RuntimeClass string
+	settings.Settings
 	// Home is the namespace that Perch's own pods run in.
 	Home string
-	// Parallel is how many pods may leave one node at once. Their twins all start together.
-	Parallel int
-	// ScheduleTimeout is how long a twin may wait for a node, and StartTimeout until it is ready.
-	ScheduleTimeout, StartTimeout time.Duration
 }
 
 // A Controller is all the parts that share those settings.
@@ -85,6 +79,9 @@ type Controller struct {
 // Add adds the controller and its webhook to a manager.
 func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Store, cfg Config) error {
 	c := &Controller{Config: cfg, store: store, api: direct, cache: mgr.GetCache(), events: mgr.GetEventRecorder("perch"), life: ctx}
+	if err := c.checkRuntimeClass(ctx); err != nil {
+		return err
+	}
 	for _, kind := range []kube.Object{&corev1.Pod{}, &api.PodMove{}, &policyv1.PodDisruptionBudget{}} { // for the webhook of a standby
 		if _, err := mgr.GetCache().GetInformer(ctx, kind); err != nil {
 			return err

@@ -63,7 +63,7 @@ func (c *Controller) policy(p *corev1.Pod) api.Policy {
 		return api.Never
 	case chosen != "":
 		return chosen
-	case *cmp.Or(p.Spec.RuntimeClassName, new("")) == c.RuntimeClass && !p.Spec.HostNetwork:
+	case c.runsUnderPerch(p) && !p.Spec.HostNetwork:
 		return c.Default
 	}
 	return api.Never

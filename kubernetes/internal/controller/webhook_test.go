@@ -7,6 +7,7 @@ import (
 
 	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
+	nodev1 "k8s.io/api/node/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -128,4 +129,26 @@ func TestNoEvictionSpendsABudgetThatCountsATwin(t *testing.T) {
 		w.run(5, nil)
 		w.evicts("other", "{}", 200, "")
 	})
+}
+
+func TestNoRuntimeClassSettingEvictsThePodsOfPerchsOwn(t *testing.T) {
+	for _, class := range []string{"", "other"} {
+		inWorld(t, "ReplicaSet", func(w *world) {
+			w.controller.RuntimeClass = class
+			if got := w.controller.policy(w.living()); got != api.Always {
+				w.Errorf("with the setting %q, the policy is %s", class, got)
+			}
+		})
+	}
+}
+
+func TestASettingMustNameARuntimeClassThatExists(t *testing.T) {
+	w := newWorld(t, "ReplicaSet")
+	w.must(w.Create(t.Context(), &nodev1.RuntimeClass{ObjectMeta: metav1.ObjectMeta{Name: "movable"}}))
+	for class, right := range map[string]bool{"": true, "movable": true, "moveable": false} {
+		w.controller.RuntimeClass = class
+		if err := w.controller.checkRuntimeClass(t.Context()); (err == nil) != right {
+			t.Errorf("%q: %v", class, err)
+		}
+	}
 }

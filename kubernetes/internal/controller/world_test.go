@@ -15,6 +15,7 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
+	nodev1 "k8s.io/api/node/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -31,6 +32,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/kubernetes/internal/settings"
 )
 
 const address = "fd70:6572:6368::7"
@@ -77,7 +79,7 @@ func newWorld(t *testing.T, ownerKind string) *world {
 	scheme := runtime.NewScheme()
 	api.AddToScheme(scheme)
 	w := &world{T: t, holder: "first", requests: map[string]error{}, task: client.Task{State: client.TaskRunning, Host: "a"}}
-	w.must(errors.Join(admissionv1.AddToScheme(scheme), corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), batchv1.AddToScheme(scheme)))
+	w.must(errors.Join(admissionv1.AddToScheme(scheme), corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), batchv1.AddToScheme(scheme), nodev1.AddToScheme(scheme)))
 	w.owner = metav1.OwnerReference{APIVersion: "apps/v1", Kind: ownerKind, Name: "db", UID: "owner", Controller: new(true)}
 	p := &corev1.Pod{
 		ObjectMeta: metav1.ObjectMeta{
@@ -94,7 +96,7 @@ func newWorld(t *testing.T, ownerKind string) *world {
 	server := fake.NewClientBuilder().WithScheme(scheme).WithObjectTracker(tracker).WithObjects(p, node).WithStatusSubresource(&api.PodMove{}).Build()
 	w.Client = server
 	w.controller = &Controller{
-		Config: Config{Default: api.Always, RuntimeClass: "perch", Parallel: 1, ScheduleTimeout: 30 * time.Second, StartTimeout: time.Minute},
+		Config: Config{Settings: settings.Settings{Default: api.Always, RuntimeClass: "perch", Parallel: 1, ScheduleTimeout: 30 * time.Second, StartTimeout: time.Minute}},
 		store:  w, cache: server, api: interceptor.NewClient(server, w.intercept()), events: &events.FakeRecorder{}, life: t.Context(),
 	}
 	return w
