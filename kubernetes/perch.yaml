@@ -343,6 +343,10 @@ rules:
 # What a pod owns is handed to its twin.
 - {apiGroups: [""], resources: [configmaps, services, persistentvolumeclaims], verbs: [list, patch]}
 - {apiGroups: [batch], resources: [jobs], verbs: [list, patch]}
+# The admission plugin OwnerReferencesPermissionEnforcement asks for these of whoever changes an object's owners. The controller never uses them itself.
+- {apiGroups: ["*"], resources: ["*/finalizers"], verbs: [update]}
+- {apiGroups: [""], resources: [configmaps, services, persistentvolumeclaims], verbs: [delete]}
+- {apiGroups: [batch], resources: [jobs], verbs: [delete]}
 - {apiGroups: [apps], resources: [statefulsets], verbs: [get]} # whether a pod between hops is still wanted
 - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
 - {apiGroups: [events.k8s.io], resources: [events], verbs: [create, patch]}

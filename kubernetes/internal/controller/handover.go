@@ -22,6 +22,8 @@ import (
 // heldMessage is in the refusal of the admission policy that enforces holds, and holdingKey in its selector.
 const heldMessage, holdingKey = "Perch is moving", "perch.example/holding"
 
+const notHeldMessage = "the admission policy perch-hold is not in force; apply the manifest"
+
 func (m *move) arrived() {
 	m.Status.Hold.Name = m.Name
 	if m.from != nil && !m.Status.KeepsName {
@@ -46,7 +48,7 @@ func (m *move) showHold(ctx context.Context) error {
 func (m *move) held(ctx context.Context) bool {
 	twin := m.to.DeepCopy()
 	trial := &corev1.Pod{Spec: twin.Spec, ObjectMeta: metav1.ObjectMeta{
-		Namespace: m.Namespace, Name: m.Name, GenerateName: twin.GenerateName, Labels: twin.Labels, Annotations: twin.Annotations, OwnerReferences: twin.OwnerReferences,
+		Namespace: m.Namespace, Name: m.Status.Hold.Name, GenerateName: twin.GenerateName, Labels: twin.Labels, Annotations: twin.Annotations, OwnerReferences: twin.OwnerReferences,
 	}}
 	trial.Spec.NodeName, trial.Spec.EphemeralContainers = "", nil
 	delete(trial.Annotations, pod.ArrivalKey)
@@ -72,28 +74,35 @@ func (m *move) release(ctx context.Context) error {
 			m.again = poll
 			return nil
 		} else if !m.held(ctx) {
-			m.Status.Message = "the admission policy perch-hold is not in force"
+			m.Status.Message = notHeldMessage
 			m.again = min(10*time.Millisecond+time.Since(m.Status.Since.Time)/20, poll)
 			return nil
 		} else if err := m.inherit(ctx); err != nil {
 			return err
 		}
 	}
-	if err := m.unlabel(ctx, m.from, func() {
-		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
-		m.from.OwnerReferences, m.from.Finalizers = m.owner(), nil
-		if hasToken(m.from) && alive(m.from) { // or it takes no new finalizer
-			m.from.Finalizers = []string{tokenFinalizer}
-		}
-		if m.Status.KeepsName && !m.Between() {
-			m.from.Annotations[api.RunsAsKey] = m.to.Name
-		}
-	}); err != nil {
+	if err := m.disown(ctx); err != nil {
 		return err
 	}
 	m.enter(api.Adopting, "")
 	return nil
 }
+
+// disown takes the old record from its owner and out of its Services.
+func (m *move) disown(ctx context.Context) error {
+	return m.unlabel(ctx, m.from, func() {
+		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
+		m.from.OwnerReferences, m.from.Finalizers = m.owner(), nil
+		if hasToken(m.from) && alive(m.from) { // or it takes no new finalizer
+			m.from.Finalizers = []string{tokenFinalizer}
+		}
+		if !m.isLastHop() {
+			m.from.Annotations[api.RunsAsKey] = m.to.Name
+		}
+	})
+}
+
+func (m *move) isLastHop() bool { return !m.Status.KeepsName || m.Between() }
 
 // unwanted reports whether someone has deleted the pod, which is now in the twin. The old record is also deleted to
 // make room on its node, or because that has failed, and neither says anything of the twin.
@@ -148,44 +157,58 @@ func (m *move) inherit(ctx context.Context) error {
 }
 
 func (m *move) adopt(ctx context.Context) error {
-	last := !m.Status.KeepsName || m.Between()
 	if alive(m.to) {
-		if err := m.openArrivalGate(ctx); err != nil {
+		if err := m.promoteTwin(ctx); err != nil {
 			return err
-		} else if err := m.edit(ctx, m.to, func() {
-			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey, unreadyKey, inheritedKey} {
-				delete(m.to.Annotations, key)
-			}
-			if noteUID(m.to, m.Status.From.UID); last {
-				m.giveBack(m.to)
-			} else {
-				m.to.Annotations[api.NameKey] = m.Name
-			}
-		}); err != nil {
-			return err
-		} else if err := m.handOverDependents(ctx); err != nil {
+		}
+		if err := m.handOverDependents(ctx); refused(err) { // by a rule or for an object that is newer than the rehearsal
+			m.events.Eventf(m.to, m.PodMove, corev1.EventTypeWarning, "Orphaned", "Move", "What it owned will outlast it: %.900s", err.Error())
+		} else if err != nil {
 			return err
 		}
 	}
-	// Its node has ended it, and will not start it. Whatever it still owns outlasts it, if the twin does.
-	dependents := metav1.DeletePropagationOrphan
-	if !alive(m.to) {
-		dependents = metav1.DeletePropagationBackground
-	}
-	if err := m.discard(ctx, m.from, kube.GracePeriodSeconds(0), kube.PropagationPolicy(dependents)); err != nil {
+	if err := m.deleteOldRecord(ctx); err != nil {
 		return err
-	} else if !alive(m.to) {
+	}
+	if !alive(m.to) {
 		m.enter(api.Abandoning, "it was deleted in mid-move")
 		return nil
 	}
 	m.events.Eventf(m.to, m.PodMove, corev1.EventTypeNormal, "Moved", "Move", "Moved here from %s, where it was %s", m.Status.From.Node, m.Status.From.Name)
-	if last {
+	if m.isLastHop() {
 		m.enter(api.Succeeded, "")
 	} else {
 		m.Status.From = m.Status.To
 		m.try("")
 	}
 	return nil
+}
+
+// promoteTwin makes the twin the pod's record.
+func (m *move) promoteTwin(ctx context.Context) error {
+	if err := m.openArrivalGate(ctx); err != nil {
+		return err
+	}
+	return m.edit(ctx, m.to, func() {
+		for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey, unreadyKey, inheritedKey} {
+			delete(m.to.Annotations, key)
+		}
+		noteUID(m.to, m.Status.From.UID)
+		if m.isLastHop() {
+			m.giveBack(m.to)
+		} else {
+			m.to.Annotations[api.NameKey] = m.Name
+		}
+	})
+}
+
+// deleteOldRecord needs no grace, since its node has ended the pod. Whatever the record still owns outlasts it, if the twin does.
+func (m *move) deleteOldRecord(ctx context.Context) error {
+	dependents := metav1.DeletePropagationOrphan
+	if !alive(m.to) {
+		dependents = metav1.DeletePropagationBackground
+	}
+	return m.discard(ctx, m.from, kube.GracePeriodSeconds(0), kube.PropagationPolicy(dependents))
 }
 
 // A service account's token is bound to the pod's record, and works for a minute after its deletion if that record stays.

@@ -51,15 +51,18 @@ func (c *Controller) Reconcile(ctx context.Context, r reconcile.Request) (reconc
 	}
 	for {
 		m, before := &move{Controller: c, PodMove: record}, record.DeepCopy().Status
+		m.Status.Message = withoutError(m.Status.Message)
 		err := m.step(ctx)
 		if err == nil && !equality.Semantic.DeepEqual(before, m.Status) {
 			err = c.api.Status().Update(ctx, record)
 		}
 		if apierrors.IsConflict(err) {
 			return reconcile.Result{RequeueAfter: time.Millisecond}, nil
-		} else if err != nil {
-			return reconcile.Result{}, err
-		} else if m.Status.Phase == before.Phase {
+		}
+		if err != nil {
+			return reconcile.Result{}, errors.Join(err, c.showError(ctx, r.NamespacedName, err))
+		}
+		if m.Status.Phase == before.Phase {
 			return reconcile.Result{RequeueAfter: m.again}, nil
 		}
 		log.FromContext(ctx).Info(string(m.Status.Phase), "from", m.Status.From.Node, "to", m.Status.To.Node, "message", m.Status.Message)
@@ -140,8 +143,9 @@ func alive(p *corev1.Pod) bool { return p != nil && p.DeletionTimestamp == nil }
 
 // edit changes an object, unless it has changed since it was read.
 func (c *Controller) edit(ctx context.Context, o kube.Object, change func()) error {
-	before := o.DeepCopyObject().(kube.Object)
-	if change(); equality.Semantic.DeepEqual(before, o) {
+	before := copyOf(o)
+	change()
+	if equality.Semantic.DeepEqual(before, o) {
 		return nil
 	}
 	return c.api.Patch(ctx, o, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))

@@ -36,7 +36,7 @@ func withoutControl(owners []metav1.OwnerReference) (all []metav1.OwnerReference
 
 // A parent is an owner that is a pod, and so gets another UID whenever it moves. A saved reference to one would go
 // stale, and the garbage collector would delete the pod for it. So such references pass straight from record to record:
-// the twin gets them before the old record loses them, which fails if handOver has changed them since.
+// the twin gets them before the old record loses them, which fails if passDependents has changed them since.
 func isParent(r metav1.OwnerReference) bool { return r.APIVersion == "v1" && r.Kind == "Pod" }
 
 func withoutParents(owners []metav1.OwnerReference) []metav1.OwnerReference {
@@ -196,32 +196,37 @@ var dependentKinds = []metav1.TypeMeta{
 
 // handOverDependents makes the twin the owner of what the old record owns.
 func (m *move) handOverDependents(ctx context.Context) error {
+	return m.passDependents(ctx, m.Status.From.UID, m.to)
+}
+
+// passDependents gives an heir what a record owns. If the API server refuses some, it passes the others and returns a refusal.
+func (c *Controller) passDependents(ctx context.Context, from types.UID, heir *corev1.Pod) (refusal error) {
 	for _, kind := range dependentKinds {
-		if err := m.handOver(ctx, kind); refused(err) {
-			m.events.Eventf(m.to, m.PodMove, corev1.EventTypeWarning, "Orphaned", "Move", "What it owned will outlast it: %.900s", err.Error())
+		if err := c.passKind(ctx, kind, from, heir); refused(err) {
+			refusal = err
 		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return refusal
 }
 
-func (m *move) handOver(ctx context.Context, kind metav1.TypeMeta) (refusal error) {
+func (c *Controller) passKind(ctx context.Context, kind metav1.TypeMeta, from types.UID, heir *corev1.Pod) (refusal error) {
 	all := metav1.PartialObjectMetadataList{TypeMeta: metav1.TypeMeta{APIVersion: kind.APIVersion, Kind: kind.Kind + "List"}}
-	if err := m.api.List(ctx, &all, kube.InNamespace(m.Namespace)); err != nil {
+	if err := c.api.List(ctx, &all, kube.InNamespace(heir.Namespace)); err != nil {
 		return err
 	}
 	for _, o := range all.Items {
-		at := slices.IndexFunc(o.OwnerReferences, func(r metav1.OwnerReference) bool { return r.UID == m.Status.From.UID })
+		at := slices.IndexFunc(o.OwnerReferences, func(r metav1.OwnerReference) bool { return r.UID == from })
 		if at < 0 {
 			continue
 		}
 		o.TypeMeta = kind
-		err := m.edit(ctx, &o, func() { o.OwnerReferences[at].Name, o.OwnerReferences[at].UID = m.to.Name, m.to.UID })
+		err := c.edit(ctx, &o, func() { o.OwnerReferences[at].Name, o.OwnerReferences[at].UID = heir.Name, heir.UID })
 		if refused(err) {
 			refusal = err
 		} else if apierrors.IsNotFound(err) { // it may be a pod that has changed records since the list
-			return m.handOver(ctx, kind)
+			return c.passKind(ctx, kind, from, heir)
 		} else if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (w *world) moveOwner(server kube.Client) {
 	m.Status.From.UID = w.owner.UID
 	w.owner.Name += "-moved"
 	w.owner.UID = types.UID(w.owner.Name)
-	m.to = &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: w.owner.Name, UID: w.owner.UID}}
+	m.to = &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: key.Namespace, Name: w.owner.Name, UID: w.owner.UID}}
 	w.must(m.handOverDependents(w.Context()))
 }
 

@@ -25,6 +25,9 @@ import (
 // place makes the twin, and waits until it is ready.
 func (m *move) place(ctx context.Context) error {
 	m.again = 2 * time.Second
+	if !m.Status.KeepsName { // It holds a name that nobody wants, so that it can see before the freeze that holds work.
+		m.Status.Hold.Name = m.Status.To.Name
+	}
 	switch {
 	case !alive(m.from):
 		m.giveUp("it was deleted")
@@ -41,7 +44,7 @@ func (m *move) place(ctx context.Context) error {
 	case difference(m.from, m.to) != "":
 		m.giveUp(difference(m.from, m.to))
 	case hasStarted(m.to) && !isStarting(m.from):
-		m.enter(api.Moving, "")
+		return m.clearForFreeze(ctx)
 	case !isReady(m.from) && !gated(m.to) && m.to.Spec.NodeName != "": // so it may never report that it has started
 		m.remake()
 	default:
@@ -56,10 +59,10 @@ func (m *move) remake() {
 	m.enter(api.Undoing, "it was changed while its twin got ready")
 }
 
-func (m *move) createTwin(ctx context.Context) error {
+func (m *move) newTwin() (*corev1.Pod, error) {
 	twin, err := twinOf(m.from, m.id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
 	if m.Between() {
@@ -69,6 +72,14 @@ func (m *move) createTwin(ctx context.Context) error {
 		}
 	}
 	twin.OwnerReferences = withParents(twin.OwnerReferences, m.from) // in case the old record goes with its node
+	return twin, nil
+}
+
+func (m *move) createTwin(ctx context.Context) error {
+	twin, err := m.newTwin()
+	if err != nil {
+		return err
+	}
 	switch err := m.api.Create(ctx, twin); {
 	case apierrors.IsAlreadyExists(err):
 		m.Status.Message = "its first record stays for a minute, so that its token works"

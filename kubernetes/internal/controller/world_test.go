@@ -58,6 +58,9 @@ type world struct {
 	cancelled atomic.Bool
 	// full says that no node takes a second hop.
 	full bool
+	// rule is an admission rule for the controller's writes, and holdsIgnored says that the policy perch-hold is missing.
+	rule         func(verb string, o kube.Object) error
+	holdsIgnored bool
 
 	// The controller dies just after its crashAt-th write, and does not hear its result.
 	writes, crashAt int
@@ -118,24 +121,38 @@ func (w *world) write(f func() error) error {
 	return err
 }
 
+// send passes a write of the controller's through the cluster's rule. A dry run is no point for a crash.
+func (w *world) send(verb string, o kube.Object, dryRun []string, f func() error) error {
+	if w.rule != nil {
+		if err := w.rule(verb, o); err != nil {
+			return err
+		}
+	}
+	if len(dryRun) > 0 {
+		return nil
+	}
+	return w.write(f)
+}
+
 func (w *world) intercept() interceptor.Funcs {
 	return interceptor.Funcs{
 		Create: func(ctx context.Context, c kube.WithWatch, o kube.Object, options ...kube.CreateOption) error {
-			if slices.Contains(options, kube.CreateOption(kube.DryRunAll)) && w.hold().Name == o.GetName() {
+			dryRun := new(kube.CreateOptions).ApplyOptions(options).DryRun
+			if len(dryRun) > 0 && !w.holdsIgnored && w.hold().Name == o.GetName() && o.GetAnnotations()[pod.ArrivalKey] == "" {
 				return errors.New(heldMessage)
 			}
 			o.SetUID(types.UID(fmt.Sprint(w.writes)))
 			o.SetCreationTimestamp(metav1.Now())
-			return w.write(func() error { return c.Create(ctx, o, options...) })
+			return w.send("create", o, dryRun, func() error { return c.Create(ctx, o, options...) })
 		},
 		Patch: func(ctx context.Context, c kube.WithWatch, o kube.Object, patch kube.Patch, options ...kube.PatchOption) error {
-			return w.write(func() error { return c.Patch(ctx, o, patch, options...) })
+			return w.send("patch", o, new(kube.PatchOptions).ApplyOptions(options).DryRun, func() error { return c.Patch(ctx, o, patch, options...) })
 		},
 		Delete: func(ctx context.Context, c kube.WithWatch, o kube.Object, options ...kube.DeleteOption) error {
-			return w.write(func() error { return c.Delete(ctx, o, options...) })
+			return w.send("delete", o, new(kube.DeleteOptions).ApplyOptions(options).DryRun, func() error { return c.Delete(ctx, o, options...) })
 		},
-		SubResourceUpdate: func(ctx context.Context, c kube.Client, _ string, o kube.Object, _ ...kube.SubResourceUpdateOption) error {
-			return w.write(func() error { return c.Status().Update(ctx, o) })
+		SubResourceUpdate: func(ctx context.Context, c kube.Client, _ string, o kube.Object, options ...kube.SubResourceUpdateOption) error {
+			return w.send("update", o, new(kube.SubResourceUpdateOptions).ApplyOptions(options).DryRun, func() error { return c.Status().Update(ctx, o) })
 		},
 	}
 }
