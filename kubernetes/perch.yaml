@@ -297,6 +297,17 @@ webhooks:
     - {key: perch.example/tenant, operator: Exists}
     - {key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system]}
   sideEffects: None
+- name: pins.perch.example # It ties an eviction to the pod's UID, since a pod that moves may get its name back.
+  admissionReviewVersions: [v1]
+  clientConfig:
+    service: {namespace: perch-system, name: perch-webhook, path: /pin}
+  rules:
+  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods/eviction]}
+  namespaceSelector:
+    matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system, kube-system]}]
+  failurePolicy: Ignore # Without it, the pod moves all the same, and the answer is "not found".
+  sideEffects: None
+  timeoutSeconds: 3
 - name: owners.perch.example # A pod that has moved may still name its old record as an owner.
   admissionReviewVersions: [v1]
   clientConfig:

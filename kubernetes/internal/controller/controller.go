@@ -87,6 +87,7 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 			return err
 		}
 	}
+	mgr.GetWebhookServer().Register("/pin", serve(c.pinEviction))
 	mgr.GetWebhookServer().Register("/evict", serve(c.evict))
 	mgr.GetWebhookServer().Register("/tenant", serve(c.giveTenant))
 	mgr.GetWebhookServer().Register("/owners", serve(c.renewOwners))

@@ -93,8 +93,8 @@ func (m *move) disown(ctx context.Context) error {
 	return m.unlabel(ctx, m.from, func() {
 		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
 		m.from.OwnerReferences, m.from.Finalizers = m.owner(), nil
-		if hasToken(m.from) && alive(m.from) { // or it takes no new finalizer
-			m.from.Finalizers = []string{tokenFinalizer}
+		if alive(m.from) { // or it takes no new finalizer
+			m.from.Finalizers = []string{lingerFinalizer}
 		}
 		if !m.isLastHop() {
 			m.from.Annotations[api.RunsAsKey] = m.to.Name
@@ -211,12 +211,22 @@ func (m *move) deleteOldRecord(ctx context.Context) error {
 	return m.discard(ctx, m.from, kube.GracePeriodSeconds(0), kube.PropagationPolicy(dependents))
 }
 
-// A service account's token is bound to the pod's record, and works for a minute after its deletion if that record stays.
-// Clients read the twin's token within that time.
 const (
-	tokenFinalizer = "perch.example/token"
-	tokenGrace     = time.Minute
+	// lingerFinalizer keeps an old record for a while after its deletion.
+	lingerFinalizer = "perch.example/token"
+	// A service account's token is bound to the record, and works for tokenGrace after its deletion if the record stays.
+	// Clients read the twin's token within that time.
+	tokenGrace = time.Minute
+	// The eviction that has moved the pod succeeds only if it finds the record. A deletion's time is rounded down to a second.
+	evictionGrace = 3 * time.Second
 )
+
+func lingerTime(p *corev1.Pod) time.Duration {
+	if hasToken(p) {
+		return tokenGrace
+	}
+	return evictionGrace
+}
 
 func hasToken(p *corev1.Pod) bool {
 	for _, v := range p.Spec.Volumes {
@@ -228,14 +238,14 @@ func hasToken(p *corev1.Pod) bool {
 }
 
 func lingers(p kube.Object) bool {
-	return p.GetDeletionTimestamp() != nil && controllerutil.ContainsFinalizer(p, tokenFinalizer)
+	return p.GetDeletionTimestamp() != nil && controllerutil.ContainsFinalizer(p, lingerFinalizer)
 }
 
 func (c *Controller) endLingering(ctx context.Context, r reconcile.Request) (reconcile.Result, error) {
 	p, err := readPod(ctx, c.api, r.Namespace, r.Name)
 	if p == nil || !lingers(p) {
 		return reconcile.Result{}, err
-	} else if left := tokenGrace - time.Since(p.DeletionTimestamp.Time); left > 0 {
+	} else if left := lingerTime(p) - time.Since(p.DeletionTimestamp.Time); left > 0 {
 		// Nobody adopts it now. A budget that selects it would ask its controller for a scale, and allow nothing without one.
 		if len(p.Labels) > 0 {
 			if err := c.edit(ctx, p, func() { p.OwnerReferences = withoutControl(p.OwnerReferences) }); err != nil {
@@ -244,5 +254,5 @@ func (c *Controller) endLingering(ctx context.Context, r reconcile.Request) (rec
 		}
 		return reconcile.Result{RequeueAfter: left}, nil
 	}
-	return reconcile.Result{}, kube.IgnoreNotFound(c.edit(ctx, p, func() { controllerutil.RemoveFinalizer(p, tokenFinalizer) }))
+	return reconcile.Result{}, kube.IgnoreNotFound(c.edit(ctx, p, func() { controllerutil.RemoveFinalizer(p, lingerFinalizer) }))
 }

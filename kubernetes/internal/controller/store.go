@@ -125,7 +125,6 @@ func (c *Controller) sendAway(ctx context.Context, p *corev1.Pod) error {
 
 // replaceable reports whether another node would get a pod like this one, with nothing missing.
 func replaceable(p *corev1.Pod) bool {
-	owner := metav1.GetControllerOf(p)
-	return owner != nil && owner.Kind != "DaemonSet" && owner.Kind != "Node" && !finished(p) &&
+	return metav1.GetControllerOf(p) != nil && !belongsToNode(p) && !finished(p) &&
 		!slices.ContainsFunc(p.Spec.Volumes, func(v corev1.Volume) bool { return v.EmptyDir != nil })
 }

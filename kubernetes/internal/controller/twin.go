@@ -82,7 +82,7 @@ func (m *move) createTwin(ctx context.Context) error {
 	}
 	switch err := m.api.Create(ctx, twin); {
 	case apierrors.IsAlreadyExists(err):
-		m.Status.Message = "its first record stays for a minute, so that its token works"
+		m.Status.Message = "its first record still has its name, and stays for a minute if it has a token"
 	case refused(err):
 		m.giveUp("its twin was refused: " + err.Error())
 	default:

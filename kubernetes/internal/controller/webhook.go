@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
-	policyv1 "k8s.io/api/policy/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
@@ -41,7 +39,7 @@ func notYet(format string, args ...any) admission.Response {
 	return refusal(http.StatusTooManyRequests, metav1.StatusReasonTooManyRequests, format, args...)
 }
 
-// gone ends the evictor's work on a pod. Allowing the eviction would delete a twin that has taken its name.
+// gone ends the evictor's work on a pod, without counting as one more eviction.
 func gone(format string, args ...any) admission.Response {
 	r := refusal(http.StatusNotFound, metav1.StatusReasonNotFound, format, args...)
 	return r.WithWarnings(r.Result.Message) // which kubectl prints
@@ -57,9 +55,8 @@ func moved(m *api.PodMove) admission.Response {
 
 // policy returns what a pod's eviction does.
 func (c *Controller) policy(p *corev1.Pod) api.Policy {
-	owner := cmp.Or(metav1.GetControllerOf(p), &metav1.OwnerReference{})
 	switch chosen := api.Policy(p.Annotations[api.PolicyKey]); {
-	case !alive(p) || p.Status.Phase != corev1.PodRunning || owner.Kind == "DaemonSet" || owner.Kind == "Node":
+	case !alive(p) || p.Status.Phase != corev1.PodRunning || belongsToNode(p):
 		return api.Never
 	case chosen != "":
 		return chosen
@@ -67,6 +64,12 @@ func (c *Controller) policy(p *corev1.Pod) api.Policy {
 		return c.Default
 	}
 	return api.Never
+}
+
+// belongsToNode reports whether a pod is a DaemonSet's, or a static one.
+func belongsToNode(p *corev1.Pod) bool {
+	owner := metav1.GetControllerOf(p)
+	return owner != nil && (owner.Kind == "DaemonSet" || owner.Kind == "Node")
 }
 
 func inMove(p *corev1.Pod) bool {
@@ -77,25 +80,25 @@ func inMove(p *corev1.Pod) bool {
 }
 
 func (c *Controller) evict(ctx context.Context, r admission.Request) admission.Response {
-	var eviction policyv1.Eviction
-	if err := json.Unmarshal(r.Object.Raw, &eviction); err != nil {
+	e, err := parseEviction(r)
+	if err != nil {
 		return admission.Errored(http.StatusBadRequest, err)
 	}
-	options := cmp.Or(eviction.DeleteOptions, &metav1.DeleteOptions{})
 	p, err := readPod(ctx, c.api, r.Namespace, r.Name)
 	if err != nil {
 		return notYet("%v", err)
-	} else if p == nil || options.Preconditions != nil && *cmp.Or(options.Preconditions.UID, &p.UID) != p.UID {
+	}
+	if p == nil || *cmp.Or(e.Preconditions.UID, &p.UID) != p.UID {
 		return gone("pod %s has gone", r.Name)
 	}
-	answer, err := c.answer(ctx, p, options.Preconditions != nil && options.Preconditions.UID != nil, len(options.DryRun) > 0 || r.DryRun != nil && *r.DryRun)
+	answer, err := c.answer(ctx, e, p)
 	if err != nil {
 		return notYet("%v", err)
 	}
 	return answer
 }
 
-func (c *Controller) answer(ctx context.Context, p *corev1.Pod, byUID, dryRun bool) (admission.Response, error) {
+func (c *Controller) answer(ctx context.Context, e eviction, p *corev1.Pod) (admission.Response, error) {
 	m := new(api.PodMove)
 	if err := c.api.Get(ctx, kube.ObjectKeyFromObject(p), m); kube.IgnoreNotFound(err) != nil {
 		return admission.Response{}, err
@@ -103,7 +106,7 @@ func (c *Controller) answer(ctx context.Context, p *corev1.Pod, byUID, dryRun bo
 	recent := time.Since(m.Status.Since.Time) < retryWindow
 	// An eviction that goes by name may be the repeat of one that has worked.
 	if m.Between() && (!m.Ended() || m.Status.Phase == api.Succeeded && recent) {
-		if drained, err := c.isShunned(ctx, p); !drained && !byUID || p.UID == m.Spec.UID {
+		if drained, err := c.isShunned(ctx, p); !drained && e.byName || p.UID == m.Spec.UID {
 			return moved(m), err
 		}
 	}
@@ -116,32 +119,37 @@ func (c *Controller) answer(ctx context.Context, p *corev1.Pod, byUID, dryRun bo
 		return notYet("pod %s is part of a move that has not ended", p.Name), nil
 	case !policy.Valid():
 		return notYet("the annotation %s must be always, prefer or never, and is %q", api.PolicyKey, policy), nil
-	case m.Spec.UID == p.UID && !m.Ended() && !dryRun:
-		return c.await(ctx, p, m)
+	case m.Spec.UID == p.UID && !m.Ended() && !e.dryRun:
+		return c.await(ctx, e, p, m)
 	case policy == api.Never:
 		return c.allow(ctx, p)
-	case dryRun:
-		return forecast(p, policy), nil
+	case e.dryRun:
+		return c.forecast(ctx, p, policy)
 	case m.Spec.UID == p.UID && (recent || policy == api.Prefer):
-		return c.await(ctx, p, m)
+		return c.await(ctx, e, p, m)
 	}
 	m, err := c.startMove(ctx, p, m)
 	if err != nil {
 		return admission.Response{}, err
 	}
-	return c.await(ctx, p, m)
+	return c.await(ctx, e, p, m)
 }
 
 // forecast answers a dry run, from the pod's record alone.
-func forecast(p *corev1.Pod, policy api.Policy) admission.Response {
-	switch why := obstacleInSpec(p); {
-	case why == "":
-		return gone("pod %s would be moved, if its node finds no obstacle", p.Name)
-	case policy == api.Prefer:
-		return admission.Allowed("").WithWarnings(fmt.Sprintf("pod %s would be evicted, since it cannot move: %s", p.Name, why))
-	default:
-		return notYet("pod %s cannot move: %s", p.Name, why)
+func (c *Controller) forecast(ctx context.Context, p *corev1.Pod, policy api.Policy) (admission.Response, error) {
+	why := obstacleInSpec(p)
+	if why != "" && policy == api.Prefer {
+		return admission.Allowed("").WithWarnings(fmt.Sprintf("pod %s would be evicted, since it cannot move: %s", p.Name, why)), nil
 	}
+	if why != "" {
+		return notYet("pod %s cannot move: %s", p.Name, why), nil
+	}
+	answer := gone("pod %s would be moved, if its node finds no obstacle", p.Name)
+	budgets, err := c.budgetsOf(ctx, c.cache, p)
+	if len(budgets) > 1 || len(budgets) == 1 && budgets[0].Status.DisruptionsAllowed < 1 { // the API server would refuse, though a move spends none
+		return answer, err
+	}
+	return admission.Allowed("").WithWarnings(answer.Warnings...), err
 }
 
 // isShunned reports whether a pod's node has been cordoned or tainted since the pod was placed there.
@@ -173,7 +181,7 @@ func (c *Controller) startMove(ctx context.Context, p *corev1.Pod, last *api.Pod
 	return m, err
 }
 
-func (c *Controller) await(ctx context.Context, p *corev1.Pod, m *api.PodMove) (admission.Response, error) {
+func (c *Controller) await(ctx context.Context, e eviction, p *corev1.Pod, m *api.PodMove) (admission.Response, error) {
 	waiting, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
 	for !m.Ended() && !m.Between() && c.life.Err() == nil && wait.For(waiting, 50*time.Millisecond) {
@@ -188,10 +196,17 @@ func (c *Controller) await(ctx context.Context, p *corev1.Pod, m *api.PodMove) (
 	case failed:
 		return notYet("pod %s cannot move: %s", p.Name, m.Status.Message), nil
 	case m.Ended() || m.Between():
-		return moved(m), nil
+		return c.succeed(ctx, e, p, m)
 	}
-	return notYet("pod %s is moving: %s", p.Name, cmp.Or(m.Status.Message, string(m.Status.Phase), "it is being checked")), nil
+	answer := notYet("pod %s is moving: %s", p.Name, cmp.Or(m.Status.Message, string(m.Status.Phase), "it is being checked"))
+	if _, deferrable := p.Annotations[deferrableKey]; deferrable {
+		answer.Result.Message += ". " + deferredWords
+	}
+	return answer, nil
 }
+
+// The descheduler counts a refusal with deferredWords as an eviction under way, if the pod has the annotation deferrableKey.
+const deferrableKey, deferredWords = "descheduler.alpha.kubernetes.io/request-evict-only", "Eviction triggered evacuation"
 
 // allow lets Kubernetes evict a pod as usual.
 func (c *Controller) allow(ctx context.Context, p *corev1.Pod) (admission.Response, error) {

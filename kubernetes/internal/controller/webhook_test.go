@@ -1,31 +1,42 @@
 package controller
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"testing/synctest"
 
+	jsonpatch "github.com/evanphx/json-patch/v5"
 	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
 	nodev1 "k8s.io/api/node/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
-// evicts asks while the world runs, and expects an answer.
+// evicts asks both webhooks while the world runs, and expects an answer.
 func (w *world) evicts(name, eviction string, code int32, words string) {
 	w.Helper()
+	request := admission.Request{AdmissionRequest: admissionv1.AdmissionRequest{
+		Namespace: key.Namespace, Name: name, Object: runtime.RawExtension{Raw: []byte(eviction)},
+	}}
+	request.UserInfo.Username = w.evictor
+	if !w.unpinned {
+		changes, err := json.Marshal(w.controller.pinEviction(w.Context(), request).Patches)
+		w.must(err)
+		patch, err := jsonpatch.DecodePatch(changes)
+		w.must(err)
+		request.Object.Raw, err = patch.Apply(request.Object.Raw)
+		w.must(err)
+	}
 	answer := make(chan admission.Response, 1)
-	go func() {
-		answer <- w.controller.evict(w.Context(), admission.Request{AdmissionRequest: admissionv1.AdmissionRequest{
-			Namespace: key.Namespace, Name: name, Object: runtime.RawExtension{Raw: []byte(eviction)},
-		}})
-	}()
+	go func() { answer <- w.controller.evict(w.Context(), request) }()
 	for synctest.Wait(); len(answer) == 0; synctest.Wait() {
 		w.run(1, nil)
 	}
@@ -46,14 +57,14 @@ func TestEvictions(t *testing.T) {
 		words           string
 		moves           int
 	}{
-		"by default":             {code: 404, words: "has moved", moves: 1},
+		"by default":             {code: 200, words: "has moved", moves: 1},
 		"of another runtime":     {change: func(p *corev1.Pod) { p.Spec.RuntimeClassName = nil }, code: 200},
 		"opted out":              {policy: "never", code: 200},
 		"misspelt":               {policy: "yes", code: 429, words: "must be always, prefer or never"},
 		"unmovable":              {change: fixed, code: 429, words: "cannot move: its container db has a port of the node"},
 		"with a disk":            {change: persistent, code: 429, words: "its volume disk is persistent"},
 		"unmovable, and willing": {policy: "prefer", change: fixed, code: 200, words: "a port of the node"},
-		"dry":                    {options: `"dryRun": ["All"]`, code: 404, words: "would be moved"},
+		"dry":                    {options: `"dryRun": ["All"]`, code: 200, words: "would be moved"},
 		"of an earlier pod":      {options: `"preconditions": {"uid": "earlier"}`, code: 404, words: "has gone"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,6 +87,7 @@ func TestEvictions(t *testing.T) {
 func TestARepeatedEvictionSparesThePodThatHasTakenTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, "StatefulSet")
+		w.evicts(key.Name, "{}", 200, "has moved")
 		for ended := false; !ended; w.run(1, nil) {
 			ended = w.move().Ended()
 			w.evicts(key.Name, "{}", 404, "")
@@ -99,7 +111,7 @@ func TestANewEvictionIsNotTakenForARepeat(t *testing.T) {
 					ObjectMeta: metav1.ObjectMeta{Name: w.task.Host}, Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Key: "leaving", Effect: corev1.TaintEffectNoSchedule}}},
 				}))
 			}
-			if w.evicts(key.Name, eviction, 404, "has moved"); w.moves != 3 {
+			if w.evicts(key.Name, eviction, 200, "has moved"); w.moves != 3 {
 				w.Errorf("it moved %d times", w.moves)
 			}
 		})
@@ -107,7 +119,7 @@ func TestANewEvictionIsNotTakenForARepeat(t *testing.T) {
 }
 
 func TestATwinThatItsNodeWouldKillForItsProbesIsRefused(t *testing.T) {
-	for tenant, code := range map[string]int32{"default": 404, "peer": 404, "acme": 429} {
+	for tenant, code := range map[string]int32{"default": 200, "peer": 200, "acme": 429} {
 		inWorld(t, "ReplicaSet", func(w *world) {
 			w.change(func(p *corev1.Pod) {
 				p.Annotations, p.Spec.Containers[0].LivenessProbe = map[string]string{pod.TenantKey: tenant}, &corev1.Probe{}
@@ -151,4 +163,63 @@ func TestASettingMustNameARuntimeClassThatExists(t *testing.T) {
 			t.Errorf("%q: %v", class, err)
 		}
 	}
+}
+
+func TestTheEvictionThatMovesAPodSucceedsWhereThatIsSafe(t *testing.T) {
+	cordon := func(w *world) {
+		var node corev1.Node
+		w.must(w.Get(w.Context(), kube.ObjectKey{Name: "a"}, &node))
+		node.Spec.Unschedulable = true
+		w.must(w.Update(w.Context(), &node))
+	}
+	noToken := func(w *world) { w.change(func(p *corev1.Pod) { p.Spec.Volumes = nil }) }
+	for name, c := range map[string]struct {
+		kind    string
+		prepare func(*world)
+		code    int32
+	}{
+		"with no token":                 {"ReplicaSet", noToken, 200},
+		"with no token, under its name": {"StatefulSet", noToken, 200},
+		"unpinned":                      {"ReplicaSet", func(w *world) { w.unpinned = true }, 200},
+		"unpinned, under its name":      {"StatefulSet", func(w *world) { w.unpinned = true }, 404},
+		"in kubectl's drain":            {"ReplicaSet", cordon, 404},
+		"in a drain that need not wait": {"ReplicaSet", func(w *world) { cordon(w); noToken(w) }, 200},
+		"by a controller":               {"ReplicaSet", func(w *world) { cordon(w); w.evictor = "system:serviceaccount:kube-system:descheduler" }, 200},
+		"with another pod to take": {"ReplicaSet", func(w *world) {
+			cordon(w)
+			w.must(w.Create(w.Context(), &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: "other", Name: "other"}, Spec: corev1.PodSpec{NodeName: "a"}}))
+		}, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, c.kind, func(w *world) {
+				c.prepare(w)
+				w.evicts(key.Name, "{}", c.code, "has moved")
+				if old, err := readPod(w.Context(), w, key.Namespace, key.Name); err != nil || old == nil || old.UID != "first" || alive(old) {
+					w.Errorf("the eviction would meet %+v: %v", old, err)
+				}
+				w.evicts(key.Name, "{}", 404, "has moved") // so it counts once
+			})
+		})
+	}
+}
+
+func TestAnEvictionWithAPolicyOfItsOwnSparesWhatThePodOwns(t *testing.T) {
+	old := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{DeletionTimestamp: new(metav1.Now()), Finalizers: []string{lingerFinalizer, metav1.FinalizerOrphanDependents}}}
+	e := eviction{DeleteOptions: metav1.DeleteOptions{Preconditions: &metav1.Preconditions{}, PropagationPolicy: new(metav1.DeletePropagationBackground)}}
+	if isHarmless(e, old, new(api.PodMove)) {
+		t.Error("it would end the orphaning")
+	}
+	old.Finalizers = old.Finalizers[:1]
+	if !isHarmless(e, old, new(api.PodMove)) {
+		t.Error("it is refused after the orphaning")
+	}
+}
+
+func TestASlowMoveIsDeferredInTheDeschedulersWords(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.change(func(p *corev1.Pod) {
+			p.Annotations, p.Spec.NodeSelector = map[string]string{deferrableKey: ""}, map[string]string{"disk": "none"}
+		})
+		w.evicts(key.Name, "{}", 429, "Eviction triggered evacuation")
+	})
 }

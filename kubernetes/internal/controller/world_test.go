@@ -61,6 +61,9 @@ type world struct {
 	// rule is an admission rule for the controller's writes, and holdsIgnored says that the policy perch-hold is missing.
 	rule         func(verb string, o kube.Object) error
 	holdsIgnored bool
+	// evictor is the user who evicts, and unpinned says that the API server passes over the mutating webhook.
+	evictor  string
+	unpinned bool
 
 	// The controller dies just after its crashAt-th write, and does not hear its result.
 	writes, crashAt int
