@@ -21,7 +21,7 @@ import (
 // collector would delete all that at once, so a webhook puts the pod's present record in its place.
 
 const (
-	// uidsKey lists those that a pod has had, and ends with its own.
+	// uidsKey lists those that a pod has had, and those of its withdrawn twins, and ends with its own.
 	uidsKey = "perch.example/uids"
 	// maxUIDs bounds that list, which always keeps the first.
 	maxUIDs = 256
@@ -44,7 +44,7 @@ func noteUID(twin *corev1.Pod, last types.UID) {
 
 // successor returns the latest record of a pod that has left the one named, or nil.
 func (c *Controller) successor(ctx context.Context, namespace string, named metav1.OwnerReference) (latest *corev1.Pod, err error) {
-	if p, err := readPod(ctx, c.api, namespace, named.Name); err != nil || p != nil && p.UID == named.UID && p.Annotations[releasedKey] == "" {
+	if p, err := readPod(ctx, c.api, namespace, named.Name); err != nil || p != nil && p.UID == named.UID && p.Annotations[releasedKey] == "" && !isWithdrawn(p) {
 		return nil, err
 	}
 	var pods corev1.PodList

@@ -91,19 +91,25 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 	mgr.GetWebhookServer().Register("/evict", serve(c.evict))
 	mgr.GetWebhookServer().Register("/tenant", serve(c.giveTenant))
 	mgr.GetWebhookServer().Register("/owners", serve(c.renewOwners))
-	retry := workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](10*time.Millisecond, 2*time.Second)
 	brief := func(r *reconcile.Request) logr.Logger {
 		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
 	}
 	return errors.Join(
 		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}, builder.MatchEveryOwner).
 			Watches(&corev1.Pod{}, handler.EnqueueRequestsFromMapFunc(c.moveOf)).
-			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief, UsePriorityQueue: new(false)}).Complete(c),
+			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retries(), LogConstructor: brief, UsePriorityQueue: new(false)}).Complete(c),
 		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
 			Complete(reconcile.Func(c.endLingering)),
+		builder.ControllerManagedBy(mgr).Named("withdrawn").For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(awaitsReturn)).
+			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retries()}).Complete(reconcile.Func(c.returnDependents)),
 		mgr.Add(manager.RunnableFunc(c.followStore)),
 		mgr.Add(manager.RunnableFunc(c.keepListingMoved)),
 	)
+}
+
+// retries spaces the tries of a step that fails, but never by so much that a move would wait long after the cause has gone.
+func retries() workqueue.TypedRateLimiter[reconcile.Request] {
+	return workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](10*time.Millisecond, 2*time.Second)
 }
 
 // moveOf returns the move whose twin must follow a pod's changes, if there is one.

@@ -193,6 +193,7 @@ func (m *move) promoteTwin(ctx context.Context) error {
 		for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, unprobedKey, unreadyKey, inheritedKey} {
 			delete(m.to.Annotations, key)
 		}
+		controllerutil.RemoveFinalizer(m.to, dependentsFinalizer)
 		noteUID(m.to, m.Status.From.UID)
 		if m.isLastHop() {
 			m.giveBack(m.to)

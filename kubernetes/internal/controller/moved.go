@@ -73,7 +73,11 @@ func (c *Controller) listMoved(ctx context.Context) error {
 		}
 	}
 	for i := range pods.Items {
-		left = append(left, slices.DeleteFunc(uids(&pods.Items[i]), func(uid string) bool { return uid == string(pods.Items[i].UID) })...)
+		p := &pods.Items[i]
+		left = append(left, slices.DeleteFunc(uids(p), func(uid string) bool { return uid == string(p.UID) })...)
+		if mayOwnForItsPod(p) { // The cache may not show it among its pod's UIDs yet.
+			left = append(left, string(p.UID))
+		}
 	}
 	wanted := admissionv1.MatchCondition{Name: movedCondition, Expression: namesOneOf(left)}
 	for i := range config.Webhooks {

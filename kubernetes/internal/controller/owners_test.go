@@ -12,6 +12,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
+	"sigs.k8s.io/controller-runtime/pkg/reconcile"
 
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
@@ -69,6 +70,8 @@ func TestAPodThatHopsWhileItIsHandedOverFollowsItsOwner(t *testing.T) {
 		w.stopBetweenHops()
 		w.hasOnlyItsOwner()
 		w.must(w.Delete(w.Context(), w.twin())) // so that the list lacks its next record
+		_, err := w.controller.returnDependents(w.Context(), reconcile.Request{NamespacedName: key})
+		w.must(err)
 		w.full = false
 		w.moveOwner(interceptor.NewClient(w.Client.(kube.WithWatch), interceptor.Funcs{
 			List: func(ctx context.Context, c kube.WithWatch, list kube.ObjectList, options ...kube.ListOption) error {

@@ -67,6 +67,7 @@ func (m *move) newTwin() (*corev1.Pod, error) {
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
 	if m.Between() {
 		twin.Annotations[api.RunsAsKey] = m.from.Name
+		twin.Finalizers = []string{dependentsFinalizer}
 		if set := m.statefulSet(); set != nil { // which does nothing for its other pods while it lacks this one
 			twin.OwnerReferences = append(withoutControl(m.owner()), *set)
 		}

@@ -290,6 +290,8 @@ func (w *world) run(seconds int, onCrash func()) {
 		for _, p := range w.pods() {
 			if lingers(&p) {
 				_, _ = w.controller.endLingering(w.Context(), reconcile.Request{NamespacedName: kube.ObjectKeyFromObject(&p)})
+			} else if awaitsReturn(&p) {
+				_, _ = w.controller.returnDependents(w.Context(), reconcile.Request{NamespacedName: kube.ObjectKeyFromObject(&p)})
 			} else if p.Spec.NodeName == "" && p.Spec.NodeSelector == nil && (!w.full || p.Name != key.Name) {
 				p.Spec.NodeName = "node-" + string(p.UID)
 				w.must(w.Update(w.Context(), &p))
