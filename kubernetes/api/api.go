@@ -8,6 +8,8 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
+
+	"perch.example/perch/internal/runtime/pod"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	PolicyKey = "perch.example/move"
 	// MovingKey marks both pods of a move. They have one address, so an admission policy keeps either from reporting it
 	// as unready, which would take it out of its Services.
-	MovingKey = "perch.example/moving"
+	MovingKey = pod.MovingKey
 	// FromKey names the node that a pod last left, and that its affinity therefore rules out.
 	FromKey = "perch.example/moved-from"
 	// NameKey has the name that a pod between two hops will get back.

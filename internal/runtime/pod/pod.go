@@ -40,6 +40,9 @@ func MemberOf(config *specs.Spec) *Member {
 // TenantKey is the label with a namespace's tenant, and the annotation with a pod's. An admission policy keeps them equal.
 const TenantKey = "perch.example/tenant"
 
+// MovingKey is the annotation that marks both pods of a move.
+const MovingKey = "perch.example/moving"
+
 // ArrivalKey is the annotation that has a twin's Arrival, as JSON. An admission policy keeps it to the controller.
 const ArrivalKey = "perch.example/arrival"
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -99,14 +99,19 @@ func checkNoExec(r *wrapper.Record) (time.Time, error) {
 	return time.Time{}, err
 }
 
-// timed matches the directory in which kubelet keeps one version of a volume's files.
-var timed = regexp.MustCompile(`/\.\.\d{4}_\d\d_\d\d_[\d_.]+`)
-
-// checkNodeFilesUnused fails if a process holds a path that the twin's own volume lacks.
+// checkNodeFilesUnused fails if a process holds a path in a version that the move does not carry, as of a CSI driver's volume.
 func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
-	carried := n.Containers[len(all)-1].Shared
+	sent, err := readVersions(n)
+	if err != nil {
+		return err
+	}
 	isCarried := func(version string) bool {
-		for _, dir := range carried {
+		for _, v := range sent {
+			if "/"+v[0].Path == version {
+				return true
+			}
+		}
+		for _, dir := range n.Containers[len(all)-1].Shared {
 			if _, err := os.Stat(dir + version); err == nil {
 				return true
 			}
@@ -146,7 +151,11 @@ func checkSystemV(all []*wrapper.Record) error {
 			return os.NewSyscallError("setns", err)
 		}
 		for _, kind := range []string{"msg", "sem", "shm"} {
-			if table, _ := os.ReadFile("/proc/sysvipc/" + kind); bytes.Count(table, []byte("\n")) > 1 { // a kernel may have none
+			table, err := os.ReadFile("/proc/sysvipc/" + kind)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) { // A kernel may have none.
+				return err
+			}
+			if bytes.Count(table, []byte("\n")) > 1 {
 				return errors.New("the pod's containers share System V objects, which cannot be carried")
 			}
 		}

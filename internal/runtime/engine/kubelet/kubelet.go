@@ -110,7 +110,7 @@ func (Engine) Start(context.Context, *transit.Note) error { return errCold }
 
 // Settle implements engine.Engine.
 func (Engine) Settle(_ context.Context, n *transit.Note) error {
-	return errors.Join(pod.Machine.OpenGate(n.Attached), pod.Machine.Arrived(n.Attached))
+	return errors.Join(announceVersions(pod.Machine, n.Attached), pod.Machine.OpenGate(n.Attached), pod.Machine.Arrived(n.Attached))
 }
 
 // Exists implements engine.Engine. kubelet removes a pod's directory once it will never start the pod again.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/opencontainers/runtime-spec/specs-go"
-
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
@@ -17,14 +15,23 @@ import (
 type record struct {
 	Env      []string          `json:"env"`
 	SubPaths map[string]string `json:"subPaths,omitempty"`
+	// Versions are by their volumes' names. An agent of 0.6 neither sends nor reads them.
+	Versions map[string]version `json:"versions,omitempty"`
 }
 
+// ofPod is the key of the record that has the pod's Versions. No container has that name.
+const ofPod = ""
+
 // Export implements engine.Engine. It returns the records by their containers' names.
-func (Engine) Export(_ context.Context, n *transit.Note) (any, error) {
-	all := map[string]record{}
+func (Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
+	versions, err := exportVersions(ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	all := map[string]record{ofPod: {Versions: versions}}
 	return all, eachContainer(n, func(c transit.Container, r *wrapper.Record) error {
 		env, _, err := pod.Bundle(r.Dir()).Environment()
-		all[c.Name] = record{env, c.SubPaths}
+		all[c.Name] = record{Env: env, SubPaths: c.SubPaths}
 		return err
 	})
 }
@@ -35,24 +42,19 @@ func (Engine) Import(_ context.Context, n *transit.Note, records []byte, _ func(
 	if err := json.Unmarshal(records, &all); err != nil {
 		return fmt.Errorf("read the pod's records: %w", err)
 	}
+	if err := plantVersions(pod.Machine, n, all[ofPod].Versions); err != nil {
+		return err
+	}
 	return eachContainer(n, func(c transit.Container, r *wrapper.Record) error {
 		theirs, sent := all[c.Name]
 		if !sent {
-			return checkNoImageVolume(r)
-		} else if err := checkSubPaths(c.Name, theirs.SubPaths, c.SubPaths); err != nil {
+			return fmt.Errorf("the source sent no record of container %s; upgrade its agent", c.Name)
+		}
+		if err := checkSubPaths(c.Name, theirs.SubPaths, c.SubPaths); err != nil {
 			return err
 		}
 		return pod.Bundle(r.Dir()).SetEnvironment(theirs.Env)
 	})
-}
-
-// checkNoImageVolume is for a source of 0.5, which sends neither records nor those volumes.
-func checkNoImageVolume(r *wrapper.Record) error {
-	config, err := r.Config()
-	if err == nil && slices.ContainsFunc(config.Mounts, func(m specs.Mount) bool { return isImageVolume(r.ID, m) }) {
-		return fmt.Errorf("the image of container %s has a VOLUME, which the source would leave behind; upgrade its agent", r.Pod.Name)
-	}
-	return err
 }
 
 // eachContainer leaves out the pause container, which does not move.

@@ -23,8 +23,9 @@ const emptyDir = "kubernetes.io~empty-dir"
 var (
 	// A twin has its own ConfigMaps and Secrets, but in directories that are named by the time. They are copied so that
 	// open files keep their paths. kubelet compares them with the API at each sync, whoever wrote them.
-	copiedPlugins = []string{emptyDir, "kubernetes.io~configmap", "kubernetes.io~secret"}
-	// These speak of the pod's record, as a token does, and so must be the twin's.
+	apiPlugins    = []string{"kubernetes.io~configmap", "kubernetes.io~secret"}
+	copiedPlugins = append([]string{emptyDir}, apiPlugins...)
+	// These speak of the pod's record, as a token does, and so must be the twin's. See versions.go.
 	nodePlugins = []string{"kubernetes.io~projected", "kubernetes.io~downward-api"}
 )
 
