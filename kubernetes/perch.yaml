@@ -462,12 +462,10 @@ spec:
       volumes:
       - {name: keys, secret: {secretName: perch-host-keys, defaultMode: 0400, optional: true}} # or each node has joined by a token
       - {name: networks, configMap: {name: perch-networks}}
-      - {name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}} # It passes frozen pods' probes while perch-services is down.
-      - {name: containers, hostPath: {path: /run/perch-runc, type: DirectoryOrCreate}}
       containers:
       - name: agent
         image: localhost/perch:0.6
-        args: [agent, --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
+        args: [agent, "--agent=$(IP):7421", --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
         readinessProbe: {httpGet: {path: /readyz, port: 7421}, periodSeconds: 2, timeoutSeconds: 5}
         env:
         - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -477,8 +475,6 @@ spec:
         volumeMounts:
         - {name: keys, mountPath: /keys}
         - {name: networks, mountPath: /networks}
-        - {name: cgroup, mountPath: /cgroup, readOnly: true}
-        - {name: containers, mountPath: /run/perch-runc}
 ---
 apiVersion: v1
 kind: ServiceAccount
@@ -524,6 +520,7 @@ spec:
         terminationMessagePolicy: FallbackToLogsOnError
         securityContext:
           readOnlyRootFilesystem: true
+          appArmorProfile: {type: Unconfined} # The runtime's default hides kubelet's sockets, and those of unconfined pods.
           # SYS_ADMIN finds its predecessor's programs. The last two reach the UDP sockets whose backend has left.
           capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN, SYS_PTRACE, DAC_READ_SEARCH]}
         resources: {requests: {cpu: 10m, memory: 64Mi}}

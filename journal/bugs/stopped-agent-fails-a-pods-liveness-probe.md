@@ -15,4 +15,4 @@ At first its DaemonSet surged instead. But on a full node the second pod would p
 
 **Cost.** Nothing tells a readiness probe from a liveness probe that asks the same, and a TCP probe passes if its port is diverted at all. Such a pod stays in its Services while it is unreachable.
 
-**Still open.** [A node with neither its agent nor perch-services kills healthy pods](stopped-agent-and-services-fail-a-liveness-probe.md).
+That left [a node with neither its agent nor perch-services](stopped-agent-and-services-fail-a-liveness-probe.md).

@@ -27,6 +27,7 @@ import (
 
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/kubernetes/api"
 	"perch.example/perch/kubernetes/internal/controller"
 	"perch.example/perch/kubernetes/internal/node"
@@ -41,7 +42,7 @@ func main() {
 	api.AddToScheme(scheme.Scheme)
 
 	root := &cobra.Command{Use: "perch-kubernetes", Short: "Move pods with their connections", SilenceUsage: true}
-	root.AddCommand(controllerCommand(), servicesCommand(), agentCommand())
+	root.AddCommand(controllerCommand(), servicesCommand(), agentCommand(), standbyCommand())
 	if root.ExecuteContext(signals.SetupSignalHandler()) != nil {
 		os.Exit(1)
 	}
@@ -149,18 +150,28 @@ func servicesCommand() *cobra.Command {
 }
 
 func agentCommand() *cobra.Command {
-	cfg := node.Config{Binary: "/perch", Keys: "/keys", Networks: "/networks"}
+	cfg := node.Config{Binary: "/perch", Self: "/perch-kubernetes", Keys: "/keys", Networks: "/networks"}
 	cmd := &cobra.Command{Use: "agent -- FLAGS-OF-PERCH-HOST", Short: "Install Perch on the node, and run its agent"}
+	cmd.Flags().StringVar(&cfg.Agent, "agent", "", "the `IP:PORT` of the agent's /livez")
 	cmd.Flags().StringVar(&cfg.CNIBin, "cni-bin-dir", "/opt/cni/bin", "the node's `directory` of CNI plugins")
 	cmd.Flags().StringVar(&cfg.CNIConf, "cni-conf-dir", "/etc/cni/net.d", "the node's `directory` of CNI networks")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg.Args = args
-		go func() { // The node's network must not depend on this.
-			if err := services.StandBy(cmd.Context(), "/cgroup"); err != nil {
-				slog.Error("frozen pods will fail their probes while perch-services is down", "err", err)
-			}
-		}()
 		return node.Run(cmd.Context(), cfg)
+	}
+	return cmd
+}
+
+func standbyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "standby", Short: "Pass probes while perch-services does not; the agent's pod starts it", Args: cobra.NoArgs, Hidden: true}
+	keysDir := cmd.Flags().String("cluster", "", "the `directory` with the node's keys")
+	agent := cmd.Flags().String("agent", "", "the `IP:PORT` of the agent's /livez")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		keys, err := cluster.Load(*keysDir)
+		if err != nil {
+			return err
+		}
+		return services.StandBy(cmd.Context(), *agent, records.At(records.DefaultDir(keys.ID())))
 	}
 	return cmd
 }

@@ -39,8 +39,10 @@ const (
 
 // Config has the pod's paths of what is installed, and then the node's directories for CNI.
 type Config struct {
-	Binary, Keys, Networks string
-	CNIBin, CNIConf        string
+	Binary, Self, Keys, Networks string
+	CNIBin, CNIConf              string
+	// Agent is the address of the agent's /livez.
+	Agent string
 	// Args follow "perch host".
 	Args []string
 }
@@ -71,6 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 			}
 		}
 		clear(files)
+		go keepStandingBy(ctx, cfg.Agent) // The node's network must not depend on that.
 		return keepRunning(ctx, cfg.Args)
 	})
 }
@@ -78,13 +81,15 @@ func Run(ctx context.Context, cfg Config) error {
 // read lists the networks last, since they make the node ready.
 func (cfg Config) read() ([]file, error) {
 	program, err := os.ReadFile(cfg.Binary)
+	self, selfErr := os.ReadFile(cfg.Self)
 	keys, keysErr := readDir(cfg.Keys, keysDir, 0o600)
 	networks, networksErr := readDir(cfg.Networks, cfg.CNIConf, 0o644)
 	return slices.Concat([]file{
 		{binary, program, 0o755},
+		{standbyBinary, self, 0o755},
 		{filepath.Join(filepath.Dir(binary), wrapper.Name), []byte(binary), os.ModeSymlink},
 		{filepath.Join(cfg.CNIBin, "perch"), []byte(binary), os.ModeSymlink},
-	}, keys, networks), errors.Join(err, keysErr, networksErr)
+	}, keys, networks), errors.Join(err, selfErr, keysErr, networksErr)
 }
 
 func readDir(from, to string, mode os.FileMode) (files []file, failed error) {

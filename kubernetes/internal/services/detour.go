@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -12,7 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const detourName = "perch_probes"
+const (
+	detourName = "perch_probes"
+	// routeLease is how long a route lasts unless it is applied again. A process that is paused answers nothing, so its
+	// routes would fail the probes of pods that can answer. It is below a probe's shortest period, so at most one meets them.
+	routeLease = 500 * time.Millisecond
+)
 
 // A detour sends elsewhere the TCP connections that one of the node's programs opens to some addresses. Unlike the
 // translation of Services it ends with this process, to which it leads. A route from port 0 is for all ports.
@@ -49,6 +56,7 @@ func newDetour(root, command string) (*detour, error) {
 }
 
 func (d *detour) program(node uint64, command string) code {
+	const route = asm.R7 // which outlasts calls
 	var name [16]byte
 	copy(name[:len(name)-1], command)
 	passUnless := func(value uint64) code {
@@ -64,16 +72,22 @@ func (d *detour) program(node uint64, command string) code {
 		code{asm.JNE.Imm(asm.R0, 0, "divert"), asm.StoreImm(asm.RFP, named+portAt, 0, asm.Word)},
 		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, d.routes, named),
 		code{asm.JEq.Imm(asm.R0, 0, "pass")},
-		label("divert", copyWords(call, atAddress, asm.R0, 0, protocolAt)),
+		label("divert", code{asm.Mov.Reg(route, asm.R0), asm.FnKtimeGetNs.Call()}),
+		code{asm.LoadMem(asm.R1, route, extraAt, asm.DWord), asm.JGT.Reg(asm.R0, asm.R1, "pass")},
+		copyWords(call, atAddress, route, 0, protocolAt),
 		pass(),
 	)
 }
 
+// apply puts the routes in force for routeLease.
 func (d *detour) apply(routes map[netip.AddrPort]netip.AddrPort) (err error) {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		return os.NewSyscallError("clock_gettime", err)
+	}
+	until := uint64(now.Nano() + routeLease.Nanoseconds())
 	for from, to := range routes {
-		if d.applied[from] != to {
-			err = errors.Join(err, d.routes.Put(endpointOf(from, unix.IPPROTO_TCP, 0), endpointOf(to, unix.IPPROTO_TCP, 0)))
-		}
+		err = errors.Join(err, d.routes.Put(endpointOf(from, unix.IPPROTO_TCP, 0), endpointOf(to, unix.IPPROTO_TCP, until)))
 	}
 	for from := range d.applied {
 		if !routes[from].IsValid() {

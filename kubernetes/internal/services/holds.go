@@ -3,12 +3,16 @@ package services
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
-	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	corev1 "k8s.io/api/core/v1"
@@ -47,7 +51,8 @@ func touchyPorts(pods []corev1.Pod) (map[string][]netip.AddrPort, error) {
 }
 
 type hold struct {
-	lock *os.File
+	lock  *os.File
+	ports []netip.AddrPort
 	// diverted is as of the last round, since a connection that has just missed the detour is not listed at once.
 	diverted bool
 }
@@ -56,6 +61,16 @@ type holds struct {
 	gates     pod.Sandboxes
 	prober    string
 	bySandbox map[string]*hold
+}
+
+// withHeld completes a list that may lack some sandboxes, since an error must let no freeze go.
+func (all holds) withHeld(ports map[string][]netip.AddrPort) map[string][]netip.AddrPort {
+	complete := map[string][]netip.AddrPort{}
+	for sandbox, h := range all.bySandbox {
+		complete[sandbox] = h.ports
+	}
+	maps.Copy(complete, ports)
+	return complete
 }
 
 // update holds back the freeze of each of those sandboxes, until the routes in force keep all probes from its ports.
@@ -77,7 +92,7 @@ func (all holds) update(ctx context.Context, ports map[string][]netip.AddrPort, 
 		if all.bySandbox[sandbox] != nil {
 			continue
 		} else if lock, err := all.gates.Pass(once, sandbox); err == nil {
-			all.bySandbox[sandbox] = &hold{lock: lock}
+			all.bySandbox[sandbox] = &hold{lock: lock, ports: ports[sandbox]}
 		} else if !errors.Is(err, context.Canceled) { // which says that the gate is closed
 			failed = errors.Join(failed, err)
 		}
@@ -88,6 +103,9 @@ func (all holds) update(ctx context.Context, ports map[string][]netip.AddrPort, 
 // isConnected reports whether a program of the node has, or is opening, a TCP connection to one of the addresses.
 func isConnected(command string, to []netip.AddrPort) (bool, error) {
 	sockets, err := netlink.SocketDiagTCP(unix.AF_INET6)
+	if err != nil {
+		return false, err
+	}
 	var links []string
 	for _, s := range sockets {
 		if ip, _ := netip.AddrFromSlice(s.ID.Destination); s.INode != 0 && slices.Contains(to, netip.AddrPortFrom(ip, s.ID.DestinationPort)) {
@@ -95,19 +113,53 @@ func isConnected(command string, to []netip.AddrPort) (bool, error) {
 		}
 	}
 	if len(links) == 0 {
+		return false, nil
+	}
+	return holdsOneOf("/proc", command, links)
+}
+
+// holdsOneOf reports whether a process with that command has a descriptor that is one of the links.
+func holdsOneOf(proc, command string, links []string) (bool, error) {
+	entries, err := os.ReadDir(proc)
+	if err != nil {
 		return false, err
 	}
-	processes, err := procfs.AllProcs()
-	for _, p := range processes {
-		if name, _ := p.Comm(); name != command { // it may have ended
+	for _, entry := range entries {
+		if _, err := strconv.Atoi(entry.Name()); err != nil { // It is no process.
 			continue
 		}
-		open, err := p.FileDescriptorTargets()
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return false, err
-		} else if slices.ContainsFunc(open, func(link string) bool { return slices.Contains(links, link) }) {
+		holds, err := processHolds(filepath.Join(proc, entry.Name()), command, links)
+		if err != nil && !hasGone(err) {
+			return false, fmt.Errorf("see whether %s is probing, which a security profile may forbid: %w", command, err)
+		}
+		if holds {
 			return true, nil
 		}
 	}
-	return false, err
+	return false, nil
 }
+
+// processHolds reads the links itself, since package procfs takes one that it may not read for empty.
+func processHolds(dir, command string, links []string) (bool, error) {
+	name, err := os.ReadFile(filepath.Join(dir, "comm"))
+	if err != nil || strings.TrimSuffix(string(name), "\n") != command {
+		return false, err
+	}
+	descriptors, err := os.ReadDir(filepath.Join(dir, "fd"))
+	if err != nil {
+		return false, err
+	}
+	for _, fd := range descriptors {
+		link, err := os.Readlink(filepath.Join(dir, "fd", fd.Name()))
+		if err != nil && !hasGone(err) {
+			return false, err
+		}
+		if slices.Contains(links, link) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// hasGone reports whether an error says that a process has ended, or closed a descriptor.
+func hasGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }

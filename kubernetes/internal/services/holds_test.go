@@ -38,3 +38,17 @@ func TestAFreezeWaitsForTheLastRealProbe(t *testing.T) {
 		t.Error("it may not freeze after the probe")
 	}
 }
+
+func TestAProberThatCannotBeReadIsNotTakenForIdle(t *testing.T) {
+	proc := t.TempDir()
+	must(0, os.MkdirAll(proc+"/7/fd", 0o700))
+	must(0, os.Mkdir(proc+"/8", 0o700)) // which has just ended
+	must(0, os.WriteFile(proc+"/7/comm", []byte(prober+"\n"), 0o600))
+	if holds, err := holdsOneOf(proc, prober, []string{socketLink(1)}); holds || err != nil {
+		t.Errorf("with no descriptor: %v, %v", holds, err)
+	}
+	must(0, os.WriteFile(proc+"/7/fd/3", nil, 0o600)) // so that readlink fails, as under AppArmor
+	if _, err := holdsOneOf(proc, prober, []string{socketLink(1)}); err == nil {
+		t.Error("a descriptor that cannot be read is passed over")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -59,19 +60,51 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 		var pods corev1.PodList
 		if err := from.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {
 			return err
-		} else if err := d.apply(s.routes(pods.Items, runningPods, agent.isAway())); err != nil {
+		}
+		if err := d.apply(s.routes(pods.Items, runningPods, agent.isAway())); err != nil {
 			return err
-		} else if err := duty.take(); err != nil {
-			return err
-		} else if err := condemnTwins(pods.Items); err != nil {
+		}
+		if err := duty.take(willFor(pods.Items)); err != nil {
+			slog.Warn("the standby may pass probes that should fail", "err", err)
+		}
+		if err := condemnTwins(pods.Items); err != nil {
 			slog.Warn("a pod may arrive in a twin that has been deleted", "err", err)
 		}
 		ports, err := touchyPorts(pods.Items)
+		if err != nil {
+			ports = held.withHeld(ports)
+		}
 		if err := errors.Join(err, held.update(ctx, ports, d.applied)); err != nil {
 			slog.Warn("cannot keep a freeze apart from its pod's probes", "err", err)
 		}
 	}
 	return nil
+}
+
+// willFor works out what this process would do for the pods that have started, if the agent were away.
+func willFor(pods []corev1.Pod) (w will) {
+	var started []corev1.Pod
+	running := map[string]bool{}
+	for i := range pods {
+		p := &pods[i]
+		ip, _ := netip.ParseAddr(p.Status.PodIP)
+		starts := func(s corev1.ContainerStatus) bool { return s.Started == nil || !*s.Started }
+		if addr.Prefix().Contains(ip) && len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(p.Status.ContainerStatuses, starts) && p.DeletionTimestamp == nil {
+			started, w.Covered = append(started, *p), append(w.Covered, ip)
+			running[string(p.UID)] = true
+		}
+	}
+	var s substitute
+	w.Ports = slices.SortedFunc(maps.Keys(s.routes(started, func() (map[string]bool, error) { return running, nil }, true)), netip.AddrPort.Compare)
+	for q, passes := range *s.passes.Load() {
+		if !passes {
+			w.Failing = append(w.Failing, [2]string{q.host, q.subject})
+		}
+	}
+	// In one order, the will is written only when it has changed.
+	slices.SortFunc(w.Covered, netip.Addr.Compare)
+	slices.SortFunc(w.Failing, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	return w
 }
 
 // runningPods says, by their UIDs, whether the node's pods can answer: they have arrived, and their gates are open.

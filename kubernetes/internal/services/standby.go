@@ -2,87 +2,131 @@ package services
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
-
-	"golang.org/x/sys/unix"
+	"slices"
 
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/internal/task/records"
 )
 
-// StandBy passes the probes of frozen and awaited pods whenever no [FollowMoves] does, until ctx ends. It runs beside
-// the agent, which cannot read a pod's spec, so it passes them all.
-func StandBy(ctx context.Context, cgroup string) error {
-	return standBy(ctx, cgroup, prober, pod.Machine)
+// A standby passes probes whenever no [FollowMoves] does, because that has ended or is paused. It is a process of the
+// node's and of no pod's, so it is still there when both DaemonSets have gone. It cannot read a pod's spec.
+type standby struct {
+	cgroup, prober string
+	sandboxes      pod.Sandboxes
+	agentIsAway    func() bool
+	// pods returns the addresses of the node's.
+	pods func() ([]netip.Addr, error)
+	// isOrphan reports whether the process that started it has ended.
+	isOrphan func() bool
 }
 
-func standBy(ctx context.Context, cgroup, prober string, sandboxes pod.Sandboxes) error {
+// StandBy runs the node's standby. It ends once another has started, or once it has outlived both its starter and the node's last pod.
+func StandBy(ctx context.Context, agent string, machine *records.Machine) error {
+	starter := os.Getppid()
+	return standby{
+		cgroup: "/sys/fs/cgroup", prober: prober, sandboxes: pod.Machine, agentIsAway: watchAgent(ctx, agent).isAway,
+		pods:     func() ([]netip.Addr, error) { return attachedPods(machine) },
+		isOrphan: func() bool { return os.Getppid() != starter },
+	}.run(ctx)
+}
+
+func attachedPods(machine *records.Machine) (all []netip.Addr, _ error) {
+	attachments, err := machine.Attachments()
+	for _, a := range attachments {
+		if a.Container != "" { // The machine's own address has none.
+			all = append(all, a.ID.Addr())
+		}
+	}
+	return all, err
+}
+
+func (b standby) run(ctx context.Context) error {
 	s, err := newSubstitute()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = s.Close() }()
-	d, err := newDetour(cgroup, prober)
+	d, err := newDetour(b.cgroup, b.prober)
 	if err != nil {
 		return err
 	}
 	defer d.close()
-	duty, err := openDuty(sandboxes)
+	duty, err := openDuty(b.sandboxes)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = duty.Close() }()
-	for wait.For(ctx, excuseEvery) {
-		routes := map[netip.AddrPort]netip.AddrPort{}
-		if taken, err := duty.isTaken(); err != nil {
-			return err
-		} else if !taken {
-			tasks, err := sandboxes.Silent()
-			if err != nil {
-				slog.Warn("cannot tell of every pod whether it is frozen", "err", err)
-			}
-			for _, task := range tasks {
-				routes[netip.AddrPortFrom(task.Addr(), 0)] = s.at
-			}
+	name := rand.Text()
+	for said, first := "", true; wait.For(ctx, excuseEvery); first = false {
+		routes, err := b.routes(duty, s)
+		if err != nil && err.Error() != said {
+			said = err.Error()
+			slog.Warn("some pods that cannot answer may fail their probes", "err", err)
 		}
 		if err := d.apply(routes); err != nil {
 			return err
 		}
+		if first { // Its routes are in force, so its predecessor may end.
+			if err := os.WriteFile(b.namePath(), []byte(name), 0o600); err != nil {
+				return err
+			}
+		}
+		if b.isSpare(name) {
+			return nil
+		}
 	}
 	return nil
 }
 
-// A duty is the sandboxes' directory. Whoever excuses probes by their pods' specs has a shared lock on it.
-type duty struct{ *os.File }
+// namePath is that of the file with the name of the last standby to start.
+func (b standby) namePath() string { return string(b.sandboxes) + ".standby" }
 
-func openDuty(s pod.Sandboxes) (duty, error) {
-	if err := os.MkdirAll(string(s), 0o700); err != nil {
-		return duty{}, err
+// isSpare is false in case of doubt.
+func (b standby) isSpare(name string) bool {
+	if last, err := os.ReadFile(b.namePath()); err == nil && len(last) > 0 && string(last) != name {
+		return true
 	}
-	dir, err := os.Open(string(s))
-	return duty{dir}, err
+	if !b.isOrphan() {
+		return false
+	}
+	pods, err := b.pods()
+	return err == nil && len(pods) == 0
 }
 
-func (d duty) lock(how int) error {
-	return os.NewSyscallError("flock", unix.Flock(int(d.Fd()), how|unix.LOCK_NB))
-}
-
-// take must be repeated, since it gives way to isTaken.
-func (d duty) take() error {
-	if err := d.lock(unix.LOCK_SH); !errors.Is(err, unix.EWOULDBLOCK) {
-		return err
+// routes returns all that it could work out, even with an error.
+func (b standby) routes(duty *duty, s *substitute) (map[netip.AddrPort]netip.AddrPort, error) {
+	routes, passes := map[netip.AddrPort]netip.AddrPort{}, map[question]bool{}
+	defer s.passes.Store(&passes)
+	away := b.agentIsAway()
+	taken, unknown := duty.isTaken()
+	if taken {
+		return routes, unknown
 	}
-	return nil
-}
-
-func (d duty) isTaken() (bool, error) {
-	if err := d.lock(unix.LOCK_EX); errors.Is(err, unix.EWOULDBLOCK) {
-		return true, nil
-	} else if err != nil {
-		return false, err
+	silent, unlisted := b.sandboxes.Silent()
+	for _, task := range silent {
+		routes[netip.AddrPortFrom(task.Addr(), 0)] = s.at
 	}
-	return false, d.lock(unix.LOCK_UN)
+	if !away {
+		return routes, errors.Join(unknown, unlisted)
+	}
+	w, unread := duty.readWill()
+	pods, unfound := b.pods()
+	for _, ip := range pods {
+		if !slices.Contains(w.Covered, ip) {
+			routes[netip.AddrPortFrom(ip, 0)] = s.at
+		}
+	}
+	for _, at := range w.Ports {
+		routes[at] = s.at
+	}
+	for _, q := range w.Failing {
+		passes[question{q[0], q[1]}] = false
+	}
+	return routes, errors.Join(unknown, unlisted, unread, unfound)
 }
