@@ -499,7 +499,7 @@ metadata: {name: perch-services, namespace: perch-system}
 spec:
   selector: {matchLabels: {app: perch-services}}
   template:
-    metadata: {labels: {app: perch-services}, annotations: {perch.example/excuses-probes: "true"}}
+    metadata: {labels: {app: perch-services}, annotations: {perch.example/excuses-probes: "true"}} # which a controller of 0.6 looks for
     spec:
       serviceAccountName: perch-services
       priorityClassName: system-node-critical

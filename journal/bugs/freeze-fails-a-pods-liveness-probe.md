@@ -12,6 +12,6 @@ The policy `perch-readiness` now admits any failed readiness probe. A tenant's p
 
 That left [nodes with no `perch-services`](freeze-without-perch-services-fails-a-liveness-probe.md).
 
-**Tests.** Those scripts, `freeze-takes-a-pod-out-of-its-service`, `TestProbesAreExcusedOnlyWhileAPodCannotAnswer`, `TestTheSubstitutePassesOnlyTheProbersProbes` and `TestATenantsPodMovesOnceEveryNodeExcusesItsProbes`.
+**Tests.** Those scripts, `freeze-takes-a-pod-out-of-its-service`, `TestProbesAreExcusedOnlyWhileAPodCannotAnswer` and `TestTheSubstitutePassesOnlyTheProbersProbes`.
 
 **Cost.** `perch-services` reads pods and mounts `/run/perch-runc`. Each IPv6 `connect` on a node runs one more short program. The freeze gains no step.

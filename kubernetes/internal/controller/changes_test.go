@@ -11,8 +11,6 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/interceptor"
-
-	"perch.example/perch/internal/runtime/pod"
 )
 
 func (w *world) changeLiving(change func(*corev1.Pod)) {
@@ -119,22 +117,6 @@ func TestAMoveEndsWhereEveryPodMustHaveALabel(t *testing.T) {
 		}
 		if w.run(65, nil); w.hasOrdinaryPod().UID == "first" {
 			w.Error("it did not move")
-		}
-	})
-}
-
-func TestATenantsPodMovesOnceEveryNodeExcusesItsProbes(t *testing.T) {
-	inWorld(t, "ReplicaSet", func(w *world) {
-		w.change(func(p *corev1.Pod) {
-			p.Annotations, p.Spec.Containers[0].LivenessProbe = map[string]string{pod.TenantKey: "acme"}, &corev1.Probe{}
-		})
-		for _, excuses := range []string{"true", ""} {
-			w.must(w.Create(w.Context(), &corev1.Pod{ObjectMeta: metav1.ObjectMeta{
-				Name: "services" + excuses, Labels: map[string]string{"app": "perch-services"}, Annotations: map[string]string{"perch.example/excuses-probes": excuses},
-			}}))
-			if why, err := w.controller.obstacle(w.Context(), w.living()); err != nil || (why == "") != (excuses != "") {
-				w.Errorf("with a node that says %q, the obstacle is %q: %v", excuses, why, err)
-			}
 		}
 	})
 }

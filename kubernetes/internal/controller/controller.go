@@ -48,7 +48,6 @@ type Store interface {
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
 	CancelMove(context.Context, client.CancelMoveRequest) error
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
-	ListPeerings(context.Context) ([]client.Peering, []string, error)
 	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)
 	ListDrains(context.Context, client.DrainFilter) iter.Seq2[client.DrainInfo, error]
 	GetDrain(context.Context, string) (client.DrainInfo, error)

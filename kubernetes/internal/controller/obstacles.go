@@ -36,9 +36,7 @@ func (c *Controller) obstacle(ctx context.Context, p *corev1.Pod) (string, error
 	case task.Host != p.Spec.NodeName:
 		return fmt.Sprintf("its task is on the host %q; give each agent its node's name", task.Host), nil
 	}
-	if why, err := c.obstacleInProbes(ctx, p); why != "" || err != nil {
-		return why, err
-	} else if why := c.obstacleOnNode(ctx, task); why != "" {
+	if why := c.obstacleOnNode(ctx, task); why != "" {
 		return why, nil
 	}
 	return "", c.tag(ctx, task, p)

@@ -1,30 +1,13 @@
 package controller
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	kube "sigs.k8s.io/controller-runtime/pkg/client"
-
-	"perch.example/perch/addr"
-	"perch.example/perch/client"
-	"perch.example/perch/internal/runtime/pod"
 )
 
-// A twin's probes pass unrun. But where perch-services is of 0.5, those over the network go to the running pod, from
-// another node and so as a task of the default tenant. Most of this file is for the pods that admit no such task.
-
-// excusesKey marks a pod of perch-services that passes such probes.
-const excusesKey = "perch.example/excuses-probes"
-
-func (c *Controller) allNodesExcuse(ctx context.Context) (bool, error) {
-	var pods corev1.PodList
-	err := c.cache.List(ctx, &pods, kube.InNamespace(c.Home), kube.MatchingLabels{"app": "perch-services"}, kube.UnsafeDisableDeepCopy)
-	return len(pods.Items) > 0 && !slices.ContainsFunc(pods.Items, func(p corev1.Pod) bool { return p.Annotations[excusesKey] == "" }), err
-}
+// A twin's probes pass unrun. This file has the waits that keep that from hiding what its pod's own probes would find.
 
 func failsReadiness(p *corev1.Pod, c corev1.Container) bool {
 	unready := func(s corev1.ContainerStatus) bool { return s.Name == c.Name && !s.Ready }
@@ -65,45 +48,7 @@ func isStarting(p *corev1.Pod) bool {
 	})
 }
 
-func overNetwork(probe *corev1.Probe) bool { return probe != nil && probe.Exec == nil }
-
-// refusesProbes reports whether a pod has such a container, and only its own node may probe it.
-func (c *Controller) refusesProbes(ctx context.Context, p *corev1.Pod, probed func(corev1.Container) bool) (bool, error) {
-	if p.Annotations[pod.TenantKey] == "" || !slices.ContainsFunc(containers(p), probed) {
-		return false, nil
-	}
-	tenant, err := addr.ParseTenant(p.Annotations[pod.TenantKey])
-	if tenant == addr.DefaultTenant {
-		return false, err
-	}
-	if excused, err := c.allNodesExcuse(ctx); excused || err != nil {
-		return false, err
-	}
-	peerings, _, err := c.store.ListPeerings(ctx)
-	return !slices.Contains(peerings, client.Peering{A: tenant}) && !slices.Contains(peerings, client.Peering{B: tenant}), err
-}
-
-// obstacleInProbes finds a twin that kubelet would end, perhaps just as the pod arrives in it.
-func (c *Controller) obstacleInProbes(ctx context.Context, p *corev1.Pod) (string, error) {
-	fatal := func(c corev1.Container) bool { return overNetwork(c.StartupProbe) || overNetwork(c.LivenessProbe) }
-	if refuses, err := c.refusesProbes(ctx, p, fatal); !refuses || err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("no other node may probe its startup or liveness; finish upgrading perch-services, run `perch tenant peer %s default`, or use exec probes", p.Annotations[pod.TenantKey]), nil
-}
-
-// excuseProbes marks a twin that cannot get ready.
-func (m *move) excuseProbes(ctx context.Context) error {
-	if unprobed(m.to) {
-		return nil
-	}
-	if refuses, err := m.refusesProbes(ctx, m.to, func(c corev1.Container) bool { return overNetwork(c.ReadinessProbe) }); !refuses || err != nil {
-		return err
-	}
-	return m.edit(ctx, m.to, func() { m.to.Annotations[unprobedKey] = "true" })
-}
-
-// awaitsProbes reports whether such a twin has the pod, and has had no time to get ready. The old record keeps the
+// awaitsProbes reports whether the twin of a pod that has recovered since has had no time to get ready. The old record keeps the
 // address in its Services meanwhile.
 func (m *move) awaitsProbes() bool {
 	passed := condition(m.to, corev1.ContainersReady).Status == corev1.ConditionTrue

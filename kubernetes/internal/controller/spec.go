@@ -22,11 +22,8 @@ func digest(p *corev1.Pod) string {
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
-// outdated reports whether a pod has been resized or edited since its twin was made. A controller of 0.5 noted no digest.
-func outdated(p, twin *corev1.Pod) bool {
-	made, noted := twin.Annotations[digestKey]
-	return noted && made != digest(p)
-}
+// outdated reports whether a pod has been resized or edited since its twin was made.
+func outdated(p, twin *corev1.Pod) bool { return twin.Annotations[digestKey] != digest(p) }
 
 // deadlineLeft returns a twin's activeDeadlineSeconds, which kubelet counts from the twin's own start.
 func deadlineLeft(p, twin *corev1.Pod) *int64 {

@@ -13,7 +13,6 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -133,10 +132,10 @@ func TestATwinLeavesTheServicesOfAnUnreadyPod(t *testing.T) {
 	})
 }
 
-func TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove(t *testing.T) {
+func TestAnUnprobedTwinGetsReadyAfterTheMove(t *testing.T) {
 	inWorld(t, "ReplicaSet", func(w *world) {
 		w.change(func(p *corev1.Pod) {
-			p.Annotations, p.Spec.Containers[0].ReadinessProbe = map[string]string{pod.TenantKey: "acme"}, &corev1.Probe{PeriodSeconds: 10}
+			p.Spec.Containers[0].ReadinessProbe = &corev1.Probe{PeriodSeconds: 10}
 		})
 		report := func(status corev1.PodStatus) {
 			twin := w.twin()
@@ -151,6 +150,9 @@ func TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove(t *testing.T) {
 		}
 		w.start()
 		w.run(1, nil)
+		twin := w.twin()
+		twin.Annotations[unprobedKey] = "true" // as that of a pod that was unready
+		w.must(w.Update(w.Context(), twin))
 		report(corev1.PodStatus{PodIP: address, ContainerStatuses: []corev1.ContainerStatus{{Started: new(true)}}})
 		if w.run(5, nil); w.moves != 1 || w.twin().Labels["app"] != "db" || w.move().Status.Phase != api.Releasing {
 			w.Fatalf("after %d moves the twin has the labels %v, and the move is %+v", w.moves, w.twin().Labels, w.move().Status)

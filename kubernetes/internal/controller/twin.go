@@ -109,7 +109,7 @@ func (m *move) awaitTwin(ctx context.Context) error {
 	} else if patient && m.statefulSet() != nil {
 		return m.standIn(ctx)
 	}
-	return m.excuseProbes(ctx)
+	return nil
 }
 
 // standIn shows a StatefulSet whether its pod is ready, on the twin that has the pod's name and no node yet.

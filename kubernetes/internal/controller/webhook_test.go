@@ -118,13 +118,13 @@ func TestANewEvictionIsNotTakenForARepeat(t *testing.T) {
 	}
 }
 
-func TestATwinThatItsNodeWouldKillForItsProbesIsRefused(t *testing.T) {
-	for tenant, code := range map[string]int32{"default": 200, "peer": 200, "acme": 429} {
+func TestAPodWithAProbeMovesInAnyTenant(t *testing.T) {
+	for _, tenant := range []string{"default", "acme"} {
 		inWorld(t, "ReplicaSet", func(w *world) {
 			w.change(func(p *corev1.Pod) {
 				p.Annotations, p.Spec.Containers[0].LivenessProbe = map[string]string{pod.TenantKey: tenant}, &corev1.Probe{}
 			})
-			w.evicts(key.Name, "{}", code, "")
+			w.evicts(key.Name, "{}", 200, "has moved")
 		})
 	}
 }

@@ -176,10 +176,6 @@ func (w *world) ListTasks(_ context.Context, f client.TaskFilter) iter.Seq2[clie
 	}
 }
 
-func (w *world) ListPeerings(context.Context) ([]client.Peering, []string, error) {
-	return []client.Peering{{B: "peer"}}, nil, nil
-}
-
 func (w *world) CancelMove(context.Context, client.CancelMoveRequest) error {
 	w.cancelled.Store(true)
 	return nil
