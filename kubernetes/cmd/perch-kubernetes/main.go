@@ -85,13 +85,12 @@ func runController(ctx context.Context, cfg controller.Config, keysDir string) e
 	if err != nil {
 		return err
 	}
-	certificate, err := controller.Certificate(ctx, direct, cfg.Home)
-	if err != nil {
+	certificate := &controller.Certificate{API: direct, Namespace: cfg.Home}
+	if err := certificate.Refresh(ctx); err != nil {
 		return fmt.Errorf("get the webhook's certificate: %w", err)
 	}
-	serve := func(c *tls.Config) {
-		c.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
-	}
+	go certificate.KeepFresh(ctx)
+	serve := func(c *tls.Config) { c.GetCertificate = certificate.Get }
 	mgr, err := manager.New(rest, manager.Options{
 		LeaderElection: true, LeaderElectionID: "perch-controller", LeaderElectionNamespace: cfg.Home, LeaderElectionReleaseOnCancel: true,
 		LeaseDuration: new(8 * time.Second), RenewDeadline: new(6 * time.Second), RetryPeriod: new(time.Second),
