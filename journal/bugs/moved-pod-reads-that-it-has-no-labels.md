@@ -6,6 +6,6 @@
 
 **Fix.** A twin always has its pod's labels. During the copy the controller gives it the pod's `Ready` condition, and `perch-readiness` keeps kubelet from reversing that.
 
-**Tests.** That script, `holds-moved-pod-reports-its-own-readiness`, `TestATwinLeavesTheServicesOfAnUnreadyPod` and `TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove`.
+**Tests.** That script, `holds-moved-pod-reports-its-own-readiness`, `TestATwinLeavesTheServicesOfAnUnreadyPod` and `TestAnUnprobedTwinGetsReadyAfterTheMove`.
 
 **Cost.** A twin that cannot be probed is an unready endpoint from kubelet's report of its start until the controller's answer. Pods' connections ignore that. kube-proxy keeps one of two endpoints with one address, so a NodePort may refuse meanwhile; this was not measured.

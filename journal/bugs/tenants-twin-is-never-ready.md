@@ -13,4 +13,4 @@
 | Admit every node's address | Any proxy on any node would then cross tenants. |
 | Answer the probes on the twin's node | It needs a server for TCP, HTTP, HTTPS and gRPC that goes away exactly at the restore. It would end the refusal. |
 
-**Tests.** That script, `TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove` and `TestATwinThatItsNodeWouldKillForItsProbesIsRefused`. `tenants-pod-with-a-liveness-probe-never-moves` showed the refusal.
+**Tests.** That script, `TestAnUnprobedTwinGetsReadyAfterTheMove` and `TestAPodWithAProbeMovesInAnyTenant`. `tenants-pod-with-a-liveness-probe-never-moves` showed the refusal.

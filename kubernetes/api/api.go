@@ -99,6 +99,8 @@ type Status struct {
 	To      Place  `json:"to,omitzero"`
 	// RequestID is the last under which the store was asked to move the task.
 	RequestID string `json:"requestID,omitempty"`
+	// FailedNodes are those on which the move's earlier twins have failed.
+	FailedNodes []string `json:"failedNodes,omitempty"`
 	// Tries is how many more twins may be made.
 	Tries int `json:"tries,omitempty"`
 
@@ -120,6 +122,7 @@ func (m *PodMove) Between() bool { return m.Status.From.UID != "" && m.Status.Fr
 func (m *PodMove) DeepCopy() *PodMove {
 	c := *m
 	m.DeepCopyInto(&c.ObjectMeta)
+	c.Status.FailedNodes = slices.Clone(m.Status.FailedNodes)
 	c.Status.Finalizers, c.Status.Owners = slices.Clone(m.Status.Finalizers), nil
 	for _, o := range m.Status.Owners {
 		c.Status.Owners = append(c.Status.Owners, *o.DeepCopy())

@@ -66,7 +66,7 @@ func (m *move) carry(ctx context.Context) error {
 	case refusal != nil && refusal.Cause == client.HasObstacle:
 		m.giveUp(refusal.Detail)
 	default: // that phase begins by asking where the task is
-		m.enter(api.Undoing, err.Error())
+		m.tryElsewhere(err.Error())
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -198,6 +199,14 @@ func (m *move) try(message string) {
 		m.Status.To.Name = twinName(m.from)
 	}
 	m.enter(api.Placing, message)
+}
+
+// tryElsewhere undoes a try that the twin's node may be to blame for.
+func (m *move) tryElsewhere(why string) {
+	if node := m.Status.To.Node; node != "" && !slices.Contains(m.Status.FailedNodes, node) {
+		m.Status.FailedNodes = append(m.Status.FailedNodes, node)
+	}
+	m.enter(api.Undoing, why)
 }
 
 // giveUp undoes a move that another twin would not help.

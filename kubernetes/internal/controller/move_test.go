@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -118,4 +119,31 @@ func TestAnImageIsPinnedOnlyToADigestOfItsOwnRepository(t *testing.T) {
 			t.Errorf("%s: got %s", id, got)
 		}
 	}
+}
+
+func TestATwinShunsTheNodesThatHaveFailedItsMove(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		var failed []string
+		w.aborts = 2
+		w.copying = func() {
+			var shunned []string
+			twin := w.twin()
+			for _, term := range twin.Spec.Affinity.NodeAffinity.PreferredDuringSchedulingIgnoredDuringExecution {
+				for _, r := range term.Preference.MatchFields {
+					shunned = append(shunned, r.Values...)
+				}
+			}
+			if !slices.Equal(shunned, failed) {
+				w.Errorf("after failures on %v, its twin shuns %v", failed, shunned)
+			}
+			failed = append(failed, twin.Spec.NodeName)
+		}
+		w.start()
+		w.run(20, nil)
+		affinity := w.living().Spec.Affinity.NodeAffinity
+		shun(affinity, nil)
+		if w.moves != 1 || len(affinity.PreferredDuringSchedulingIgnoredDuringExecution) > 0 {
+			w.Errorf("after %d moves, its next twin would have %+v", w.moves, affinity)
+		}
+	})
 }

@@ -38,7 +38,7 @@ func (m *move) place(ctx context.Context) error {
 	case !alive(m.to):
 		m.enter(api.Undoing, "its twin was deleted")
 	case m.to.Status.Phase == corev1.PodFailed:
-		m.enter(api.Undoing, "its twin failed: "+m.to.Status.Message)
+		m.tryElsewhere("its twin failed: " + m.to.Status.Message)
 	case outdated(m.from, m.to):
 		m.remake()
 	case difference(m.from, m.to) != "":
@@ -65,6 +65,7 @@ func (m *move) newTwin() (*corev1.Pod, error) {
 		return nil, err
 	}
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
+	shun(twin.Spec.Affinity.NodeAffinity, m.Status.FailedNodes)
 	if m.Between() {
 		twin.Annotations[api.RunsAsKey] = m.from.Name
 		twin.Finalizers = []string{dependentsFinalizer}
@@ -269,6 +270,28 @@ func avoid(spec *corev1.PodSpec, node, last string) {
 			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
 		})
 	}
+}
+
+// shun has the scheduler prefer any other node to these, in the place of those that the pod's last move shunned. It does
+// not rule them out, since a failure may pass, and there may be no other node.
+func shun(affinity *corev1.NodeAffinity, nodes []string) {
+	const greatestWeight = 100
+	ours := func(t corev1.PreferredSchedulingTerm) bool {
+		return t.Weight == greatestWeight && len(t.Preference.MatchExpressions) == 0 && len(t.Preference.MatchFields) > 0 &&
+			!slices.ContainsFunc(t.Preference.MatchFields, func(r corev1.NodeSelectorRequirement) bool { return r.Operator != corev1.NodeSelectorOpNotIn })
+	}
+	preferred := &affinity.PreferredDuringSchedulingIgnoredDuringExecution
+	*preferred = slices.DeleteFunc(*preferred, ours)
+	if len(nodes) == 0 {
+		return
+	}
+	term := corev1.PreferredSchedulingTerm{Weight: greatestWeight}
+	for _, node := range nodes { // The API takes one name in each requirement.
+		term.Preference.MatchFields = append(term.Preference.MatchFields, corev1.NodeSelectorRequirement{
+			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
+		})
+	}
+	*preferred = append(*preferred, term)
 }
 
 // difference says how a twin is unfit to take a pod, if that is known yet. It has passed admission anew, and tags may have moved.
