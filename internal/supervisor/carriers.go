@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,27 +15,6 @@ import (
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/mover"
 )
-
-// pipeline returns a workload's mover, with all that travels beside its images.
-func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
-	task := files.Task{Recorder: s.recorder, Machine: s.Task.Dir}
-	if container, ok := w.(*criu.Container); ok {
-		task.Trees, task.Pause = container.Files, container.PauseProcesses
-	}
-	var carriers []criu.Carrier
-	if task.Recorder != nil || task.Trees != nil {
-		carriers = append(carriers, criu.CarryFiles(func() (_ files.Task, err error) {
-			task.Cold = s.cold
-			task.Ledger, err = ledgerOf(s.Task)
-			return task, err
-		}))
-	}
-	p := criu.NewPipeline(filepath.Join(scratch, "images"), w, carriers...)
-	if ledgers, err := os.Readlink(files.LedgersLink(s.Task.Dir)); err == nil { // or nothing can arrive
-		p.GhostNotes = ghostNotes(ledgers)
-	}
-	return p
-}
 
 func ghostNotes(ledgers string) string { return ledgers + "-ghosts" }
 
@@ -79,7 +57,13 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 		m.logger.Error("cannot tell perch-runc where files arrive", "err", err)
 	}
 	fresh := fmt.Sprint(files.LedgersLink(dir), ".", os.Getpid())
-	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, files.LedgersLink(dir)))
+	if err := os.RemoveAll(fresh); err != nil {
+		return err
+	}
+	if err := os.Symlink(ledgers, fresh); err != nil {
+		return err
+	}
+	return os.Rename(fresh, files.LedgersLink(dir))
 }
 
 // SayMoved tells that a task has left. The file that takes errors may be one that it left behind, and may want back.
@@ -95,7 +79,7 @@ func SayMoved(t mover.Task, stderr io.Writer) {
 	}
 }
 
-// recoverFiles ends an arrival whose supervisor has died.
+// recoverFiles ends an arrival whose mover has died.
 func (m *Mover) recoverFiles(t mover.Task) {
 	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived
 		if err := criu.SweepGhosts(ghostNotes(filepath.Dir(string(ledger)))); err != nil {

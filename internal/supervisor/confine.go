@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -247,7 +246,11 @@ func (c Confinement) start(f func() error) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread()
-		if err := cmp.Or(c.limitChildren(), c.User.become()); err != nil {
+		err := c.limitChildren()
+		if err == nil {
+			err = c.User.become()
+		}
+		if err != nil {
 			result <- fmt.Errorf("confine the task: %w", err)
 			return
 		}

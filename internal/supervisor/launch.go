@@ -1,6 +1,15 @@
-// Package supervisor gives a task's processes a parent of their own: a copy of this binary, which outlives the agent.
-// It passes signals on, ends the processes if `perch run` is killed, and reports a death that nobody else would see.
-// For a task that can move it also runs CRIU, so a step of a move is finished whatever happens to the agent.
+// Package supervisor has the two processes that Perch runs beside a task. Both are copies of this binary, and outlive the agent.
+//
+// A supervisor is the parent of a program, or of a container that has no engine, for as long as that runs on the machine.
+// It has the task's limits, and the release that started it. So it does little: it collects processes, passes on signals,
+// input and output, records which files a program uses, and reports a death that nobody else would see.
+//
+// A mover checks or moves one task, and then ends. The agent starts it, so it has the agent's release and limits, and a
+// step is finished whatever happens to the agent. If it dies, the next one undoes or finishes the move from its notes.
+//
+//	agent: Mover, dispatcher  -- steps -->  mover: steps, criu.Pipeline  -- link -->  supervisor: service
+//
+// An agent of release 0.6 knows only the supervisor's socket. The supervisor then runs a dispatcher in its place.
 package supervisor
 
 import (
@@ -11,7 +20,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -23,8 +31,12 @@ import (
 // Command is the hidden subcommand that runs Main. Its one argument is a spec.
 const Command = "supervise"
 
-// listenerFD is the descriptor at which the supervisor of a task that can move takes the steps of moves.
-const listenerFD = 3
+const (
+	// listenerFD is the descriptor at which a mover, or the supervisor of a task that can move, takes the steps of moves.
+	listenerFD = 3
+	// linkFD is the one at which such a supervisor serves links.
+	linkFD = 4
+)
 
 // failed is the exit code of a supervisor that has met an error of its own.
 const failed = 1
@@ -51,7 +63,9 @@ type spec struct {
 	Log string `json:"log,omitempty"`
 	// Lifeline is the descriptor that carries signals from `perch run`, one byte each, and ends with it.
 	Lifeline int `json:"lifeline,omitempty"`
-	// Args are the program to start. Without them or a container, the supervisor waits for a restore.
+	// Arriving says that the supervisor waits for a restore.
+	Arriving bool `json:"arriving,omitempty"`
+	// Args are the program that `perch run` starts.
 	Args []string `json:"-"`
 }
 
@@ -60,28 +74,6 @@ const privileged = " privileged"
 
 // deviceMark comes after that, before the name of a device that does not have the usual one. No such name has a colon.
 const deviceMark = ":"
-
-// socketDir is in a machine's directory. It exists once an agent has the CRIU mover.
-func socketDir(dir string) string { return filepath.Join(dir, "criu") }
-
-// SocketPath returns where the supervisor of a copy takes steps. A socket's path is short, so it has only the end of the
-// token. A supervisor that release 0.4 started goes by its task's address.
-func SocketPath(t mover.Task) string {
-	const length = 8
-	path := filepath.Join(socketDir(t.Dir), t.Token[max(0, len(t.Token)-length):])
-	if t.Token == "" || (!exists(path) && goesByAddress(t)) {
-		return addressPath(t)
-	}
-	return path
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}
-
-// containerNote is the file that has the id of a container that was restored here.
-func containerNote(t mover.Task) string { return SocketPath(t) + ".container" }
 
 // command returns the command that starts a supervisor. Its ExtraFiles are the caller's to close.
 func (s spec) command() (*exec.Cmd, error) {
@@ -99,19 +91,17 @@ func (s spec) command() (*exec.Cmd, error) {
 	if s.Kind == programKind {
 		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWPID | syscall.CLONE_NEWIPC
 	}
-	// The socket is made here, so it takes calls before the supervisor has begun.
-	listener, err := mover.Listen(SocketPath(s.Task))
+	// The sockets are made here, so they take calls before the supervisor has begun.
+	link, err := listen(linkPath(s.Task), "unix")
 	if err != nil {
-		return nil, fmt.Errorf("listen for task %v's moves: %w", s.Task.ID, err)
+		return nil, fmt.Errorf("listen for task %v's mover: %w", s.Task.ID, err)
 	}
-	listener.SetUnlinkOnClose(false)
-	defer func() { _ = listener.Close() }()
-	if err := os.Chmod(SocketPath(s.Task), after05|0o600); err != nil {
-		return nil, err
+	steps, err := listen(SocketPath(s.Task), "unixpacket")
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for task %v's moves: %w", s.Task.ID, err), link.Close(), os.Remove(linkPath(s.Task)))
 	}
-	file, err := listener.File()
-	cmd.ExtraFiles = []*os.File{file}
-	return cmd, err
+	cmd.ExtraFiles = []*os.File{steps, link}
+	return cmd, nil
 }
 
 // inherited returns copies of the descriptors that this process was given, from 3 up to the first gap. ExtraFiles
@@ -150,7 +140,7 @@ type Process struct {
 // Start runs a program as a task, in the calling thread's network namespace. The program can move if one of the
 // machine's agents has the CRIU mover. It then gets a terminal or a socket as input only with readAhead.
 func Start(t mover.Task, c Confinement, stopping Stopping, args []string, readAhead bool, stdin io.Reader, stdout, stderr io.Writer) (*Process, error) {
-	s := spec{Kind: programKind, Task: t, Confinement: c, Stopping: stopping, Stdin: readAhead, Args: args, Lifeline: listenerFD + 1}
+	s := spec{Kind: programKind, Task: t, Confinement: c, Stopping: stopping, Stdin: readAhead, Args: args, Lifeline: linkFD + 1}
 	var given []*os.File
 	if _, err := os.Stat(socketDir(t.Dir)); errors.Is(err, fs.ErrNotExist) {
 		if given, err = inherited(); err != nil {
@@ -174,6 +164,9 @@ func Start(t mover.Task, c Confinement, stopping Stopping, args []string, readAh
 	}
 	cmd.ExtraFiles = slices.Concat(cmd.ExtraFiles, given, []*os.File{theirs})
 	cmd.Env = slices.Concat(os.Environ(), c.User.Environment(), []string{"PERCH_ADDRESS=" + t.ID.String()})
+	if s.Kind == programKind {
+		cmd.Env = withOneArena(cmd.Env)
+	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	if err := start(cmd); err != nil {
 		return nil, errors.Join(err, p.lifeline.Close())

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -15,8 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/move/criu"
@@ -27,16 +24,17 @@ import (
 	"perch.example/perch/mover"
 )
 
-// A Mover is the CRIU mover as an agent sees it. It passes each step to the task's supervisor, and starts one where a
-// task is to arrive. It keeps nothing that its next process needs.
+// A Mover is the CRIU mover as an agent sees it. It starts a supervisor where a task will need one, and watches it.
+// It keeps nothing that its next process needs.
 type Mover struct {
+	dispatcher
 	logDir  string
 	dataDir string
 	cluster string
 	logger  *slog.Logger
 
-	mu      sync.Mutex
-	watches map[addr.ID]net.Conn // each ends when a restored task's supervisor does
+	watching sync.Mutex
+	watches  map[addr.ID]net.Conn // each ends when a restored task's supervisor does
 }
 
 // NewMover returns the mover of the machine whose directory is dir. Restored tasks write their output in logDir.
@@ -53,6 +51,10 @@ func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) 
 		return nil, err
 	}
 	m := &Mover{logDir: logDir, cluster: cluster, logger: logger, watches: map[addr.ID]net.Conn{}}
+	m.cgroup = moverCgroup
+	m.complain = func(t mover.Task, line string) {
+		logger.Warn("a task's mover has complained", "task", t.ID, "text", line)
+	}
 	all, err := machine.Attachments()
 	if err != nil {
 		logger.Error("cannot watch every restored task", "err", err)
@@ -90,8 +92,8 @@ func (m *Mover) watch(t mover.Task) {
 
 // unwatch ends a task's watch, and keeps next in its place if that is not nil.
 func (m *Mover) unwatch(id addr.ID, next net.Conn) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.watching.Lock()
+	defer m.watching.Unlock()
 	if conn := m.watches[id]; conn != nil {
 		_ = conn.Close()
 	}
@@ -99,31 +101,6 @@ func (m *Mover) unwatch(id addr.ID, next net.Conn) {
 	if next != nil {
 		m.watches[id] = next
 	}
-}
-
-// absent reports whether a call failed because the task has no supervisor.
-func absent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) }
-
-func supervisorOf(t mover.Task) mover.Mover { return mover.Socket(SocketPath(t)) }
-
-// call runs a step at the task's supervisor. A container that runc started here gets one for the length of a move.
-func (m *Mover) call(t mover.Task, step func(mover.Mover) error) error {
-	err := step(supervisorOf(t))
-	if !absent(err) || t.Container == "" {
-		return err
-	}
-	enter, output := onGoroutine, (*os.File)(nil)
-	if t.Cold && t.NetNS != nil { // an abort may make it the container's parent
-		if output, err = m.openLog(t); err != nil {
-			return err
-		}
-		defer func() { _ = output.Close() }()
-		enter = t.Enter
-	}
-	if _, err := m.launch(spec{Kind: containerKind, Task: t}, enter, output); err != nil {
-		return err
-	}
-	return step(supervisorOf(t))
 }
 
 func (m *Mover) openLog(t mover.Task) (*os.File, error) {
@@ -141,21 +118,22 @@ func onGoroutine(f func() error) error {
 	return <-result
 }
 
-// launch starts a supervisor that outlives the agent, from the thread that enter chooses.
-func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) (pid int, err error) {
-	if output != nil {
-		if s.Log, err = filepath.Abs(output.Name()); err != nil {
-			return 0, err
-		}
+// startSupervisor starts one that outlives the agent, from the thread that enter chooses. The task's output goes to its log.
+func (m *Mover) startSupervisor(s spec, enter func(func() error) error) (pid int, err error) {
+	output, err := m.openLog(s.Task)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = output.Close() }()
+	if s.Log, err = filepath.Abs(output.Name()); err != nil {
+		return 0, err
 	}
 	cmd, err := s.command()
 	if err != nil {
 		return 0, err
 	}
 	cmd.Dir, cmd.SysProcAttr.Setsid = "/", true
-	if output != nil {
-		cmd.Stdout, cmd.Stderr = output, output
-	}
+	cmd.Stdout, cmd.Stderr = output, output
 	if err := enter(func() error { return startOrdinary(cmd) }); err != nil {
 		return 0, fmt.Errorf("start a supervisor: %w", err)
 	}
@@ -163,32 +141,28 @@ func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) 
 	return cmd.Process.Pid, nil
 }
 
-// StepsRunInParallel implements netguest.Parallel: each task has its own supervisor. In turns, a fenced host's programs
+// StepsRunInParallel implements netguest.Parallel: each task has its own mover. In turns, a fenced host's programs
 // would each wait out the grace of those before them.
 func (*Mover) StepsRunInParallel() {}
 
-var errUnsupervised = mover.Obstacle{
-	Reason: "CRIU moves runc containers, and programs that `perch run` started once the machine had this mover", EvenCold: true,
+// checkSupervisor refuses a task whose supervisor, of an earlier release, would harm it in a check or a move.
+func checkSupervisor(t mover.Task) error {
+	if hasOldSupervisor(t) {
+		return criu.ErrOldSupervisor
+	}
+	return checkRoomFor06(t)
 }
 
 // Check implements mover.Checker.
-func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
-	if hasOldSupervisor(t) {
-		return mover.Report{Obstacles: []mover.Obstacle{criu.ErrOldSupervisor}}, nil
+func (m *Mover) Check(ctx context.Context, t mover.Task) (mover.Report, error) {
+	err := checkSupervisor(t)
+	if o, is := errors.AsType[mover.Obstacle](err); is {
+		return mover.Report{Obstacles: []mover.Obstacle{o}}, nil
 	}
-	died := false
-	err = m.call(t, func(s mover.Mover) (err error) {
-		report, err = mover.Check(ctx, s, t)
-		died = died || errors.Is(err, unix.ECONNREFUSED)
-		return err
-	})
-	if absent(err) {
-		return mover.Report{Obstacles: []mover.Obstacle{errUnsupervised}}, nil
+	if err != nil {
+		return mover.Report{}, err
 	}
-	if died && !exists(SocketPath(t)) { // Resume must still find that out
-		err = errors.Join(err, unix.Mknod(SocketPath(t), unix.S_IFSOCK|unix.S_ISVTX|0o600, 0))
-	}
-	return report, err
+	return m.dispatcher.Check(ctx, t)
 }
 
 // PrepareCheckpoint implements mover.Mover.
@@ -196,19 +170,22 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 	if v := version.FromContext(ctx); v != 0 && v < version.V6 { // a target of 0.5 would drop state without a word
 		return errors.New("moves need cluster version 0.6; run `perch upgrade finish`")
 	}
-	if hasOldSupervisor(t) {
-		return criu.ErrOldSupervisor
+	if err := checkSupervisor(t); err != nil {
+		return err
 	}
-	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
-	if absent(err) {
-		return errUnsupervised
+	m.recoverFiles(t) // of an arrival whose mover died after the release
+	// If a cold move aborts, a container that has no engine needs a parent to start it again.
+	if t.Cold && t.Container != "" && t.NetNS != nil && !hasEngine(t) && !listens(SocketPath(t)) {
+		if _, err := m.startSupervisor(spec{Kind: containerKind, Task: t}, t.Enter); err != nil {
+			return err
+		}
 	}
-	return err
+	return m.dispatcher.PrepareCheckpoint(m.warning(ctx, t), t, preface)
 }
 
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return supervisorOf(t).Checkpoint(m.warning(ctx, t), t, state)
+	return m.dispatcher.Checkpoint(m.warning(ctx, t), t, state)
 }
 
 // warning returns the context of a step whose warnings are logged.
@@ -225,26 +202,21 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
 	head, device, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(string(line)), formatMark), deviceMark)
 	name, all := strings.CutSuffix(head, privileged)
-	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
+	s := spec{
+		Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Arriving: true,
+		Confinement: Confinement{Privileged: all, Cluster: m.cluster},
+	}
 	if s.Kind != programKind && s.Kind != containerKind || !strings.HasPrefix(string(line), formatMark) {
 		return fmt.Errorf("the source sent %.20q, so it lacks the CRIU mover, or a release before 0.6 started the task", line)
 	}
 	if hasEngine(t) {
-		if _, err := m.launch(s, t.Enter, nil); err != nil {
-			return err
-		}
-		return supervisorOf(t).PrepareRestore(ctx, t, rest)
+		return m.dispatcher.PrepareRestore(ctx, t, rest)
 	}
-	output, err := m.openLog(t)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = output.Close() }()
 	namespace, err := mover.NewNamespaceWithDevice(t.Dir, t.ID, cmp.Or(device, netns.DefaultDevice))
 	if err != nil {
 		return err
 	}
-	pid, err := m.launch(s, namespace.Do, output)
+	pid, err := m.startSupervisor(s, namespace.Do)
 	if err == nil {
 		err = namespace.HandTo(pid)
 	}
@@ -256,12 +228,12 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		return err
 	}
 	defer func() { _ = opened.Close() }()
-	return supervisorOf(t).PrepareRestore(ctx, t.In(opened), rest)
+	return m.dispatcher.PrepareRestore(ctx, t.In(opened), rest)
 }
 
 // Restore implements mover.Mover.
 func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
-	if err := supervisorOf(t).Restore(ctx, t, state); err != nil {
+	if err := m.dispatcher.Restore(ctx, t, state); err != nil {
 		return err
 	}
 	if !hasEngine(t) {
@@ -270,38 +242,15 @@ func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) erro
 	return nil
 }
 
-// hasEngine reports whether a container runtime keeps an arriving task and its namespace. Its supervisor ends with the move.
+// hasEngine reports whether a container runtime keeps an arriving task and its namespace. It then needs no supervisor.
 func hasEngine(t mover.Task) bool {
 	note, _ := transit.Machine.Get(t.Token) // the workload reports a failure
 	return note != nil
-}
-
-// Resume implements mover.Mover.
-func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
-	resume := func(s mover.Mover) error { return s.Resume(ctx, t) }
-	err := resume(supervisorOf(t))
-	// Only a supervisor that died leaves its socket, and it may have left its container paused.
-	if errors.Is(err, unix.ECONNREFUSED) {
-		err = m.call(t, resume)
-	}
-	if absent(err) { // nothing of ours has stopped the task, or else watch reports it
-		return nil
-	}
-	return err
 }
 
 // Discard implements mover.Mover.
 func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	m.unwatch(t.ID, nil)
 	defer m.recoverFiles(t)
-	restored, err := os.ReadFile(containerNote(t))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	t.Container = cmp.Or(t.Container, string(restored)) // for a new supervisor, if its own has died
-	err = m.call(t, func(s mover.Mover) error { return s.Discard(ctx, t) })
-	if absent(err) {
-		return os.RemoveAll(SocketPath(t))
-	}
-	return err
+	return m.dispatcher.Discard(ctx, t)
 }

@@ -12,24 +12,36 @@ import (
 
 const (
 	cgroupRoot = "/sys/fs/cgroup"
-	taskCgroup = cgroupRoot + "/perch-tasks"
+	// Under systemd, restored tasks run in taskCgroup. Movers have another, so that no limit on those tasks binds a move.
+	taskCgroup  = cgroupRoot + "/perch-tasks"
+	moverCgroup = cgroupRoot + "/perch-movers"
 )
 
 // startOrdinary starts a command without the agent's priority.
 func startOrdinary(cmd *exec.Cmd) error {
+	done, err := makeOrdinary(cmd, taskCgroup)
+	if err != nil {
+		return err
+	}
+	defer done()
+	return start(cmd)
+}
+
+// makeOrdinary has a command that the calling thread starts begin without the agent's priority, and outside its unit. The
+// caller calls done once the command has started.
+func makeOrdinary(cmd *exec.Cmd, cgroup string) (done func(), err error) {
 	runtime.LockOSThread() // for good: the thread's priority changes, so it must end with its goroutine
 	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0); err != nil && !errors.Is(err, unix.EPERM) {
-		return fmt.Errorf("take an ordinary priority: %w", err) // EPERM means that it is lower already
+		return nil, fmt.Errorf("take an ordinary priority: %w", err) // EPERM means that it is lower already
 	}
-	cgroup, err := outsideUnit()
+	dir, err := outsideUnit(cgroup)
 	if err != nil {
-		return fmt.Errorf("leave the agent's cgroup: %w", err)
+		return nil, fmt.Errorf("leave the agent's cgroup: %w", err)
 	}
-	if cgroup != nil {
-		defer func() { _ = cgroup.Close() }()
-		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(cgroup.Fd())
+	if dir != nil {
+		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(dir.Fd())
 	}
-	return start(cmd)
+	return func() { _ = dir.Close() }, nil
 }
 
 // hasTaskCgroup reports whether the agent is a unit of systemd, whose weight restored tasks should not share.
@@ -42,13 +54,13 @@ func hasTaskCgroup() (bool, error) {
 	return fs.Type == unix.CGROUP2_SUPER_MAGIC, err
 }
 
-// outsideUnit returns the cgroup for restored tasks, if they have one.
-func outsideUnit() (*os.File, error) {
+// outsideUnit opens a cgroup if the agent is such a unit, and otherwise returns nil.
+func outsideUnit(cgroup string) (*os.File, error) {
 	if apart, err := hasTaskCgroup(); err != nil || !apart {
 		return nil, err
 	}
-	if err := os.MkdirAll(taskCgroup, 0o755); err != nil {
+	if err := os.MkdirAll(cgroup, 0o755); err != nil {
 		return nil, err
 	}
-	return os.Open(taskCgroup)
+	return os.Open(cgroup)
 }

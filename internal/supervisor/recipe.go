@@ -23,8 +23,8 @@ type Stopping struct {
 	Timeout time.Duration    `json:"timeout,omitempty"` // until SIGKILL
 }
 
-// A recipe is how a program was started.
-type recipe struct {
+// A Recipe is how a program was started.
+type Recipe struct {
 	Stopping
 	// These need not be UTF-8. Args and Env have a NUL between their parts.
 	Path   []byte                              `json:"path"`
@@ -36,12 +36,11 @@ type recipe struct {
 	Limits [unix.RLIMIT_RTTIME + 1]unix.Rlimit `json:"limits"`
 }
 
-// first starts the program for `perch run`, and notes its recipe.
-func (p *program) first() error {
-	s := p.supervisor
+// startFirst starts the program for `perch run`, and notes its recipe.
+func (s *supervisor) startFirst() error {
 	cmd := exec.Command(s.Args[0], s.Args[1:]...)
 	dir, _ := os.Getwd() // one that has been removed fails the recipe's check
-	r := &recipe{
+	r := &Recipe{
 		Stopping: s.Stopping, Path: []byte(cmd.Path), Dir: []byte(dir), User: s.User, Umask: unix.Umask(0o077),
 		Args: []byte(strings.Join(s.Args, "\x00")), Env: []byte(strings.Join(os.Environ(), "\x00")),
 	}
@@ -49,12 +48,12 @@ func (p *program) first() error {
 	if input, err := os.Stdin.Stat(); err == nil && (input.Mode().IsRegular() || input.Mode().Type() == os.ModeNamedPipe) {
 		r.Policy = cmp.Or(r.Policy, mover.ForbidCold) // a fresh start would lack that input
 	}
-	p.recipe = r
+	s.recipe = r
 	return s.start(func() error {
-		err := p.Start(cmd)
+		err := s.parent.Start(cmd)
 		for resource := 0; resource < len(r.Limits) && err == nil; resource++ {
 			// The Go runtime raises its own limit on files, and not its children's.
-			if resource != unix.RLIMIT_NOFILE || unix.Prlimit(p.Root(), resource, nil, &r.Limits[resource]) != nil {
+			if resource != unix.RLIMIT_NOFILE || unix.Prlimit(s.root(), resource, nil, &r.Limits[resource]) != nil {
 				err = os.NewSyscallError("getrlimit", unix.Getrlimit(resource, &r.Limits[resource]))
 			}
 		}
@@ -63,7 +62,7 @@ func (p *program) first() error {
 }
 
 // check fails if the program could not be started again on this machine.
-func (r *recipe) check() error {
+func (r *Recipe) check() error {
 	dir, err := os.Open(string(r.Dir))
 	if err != nil {
 		return err
@@ -72,7 +71,7 @@ func (r *recipe) check() error {
 }
 
 // load runs on a thread of its own.
-func (r *recipe) load(p *criu.Program) error {
+func (r *Recipe) load(p *criu.LocalParent) error {
 	if err := unix.Unshare(unix.CLONE_FS); err != nil {
 		return os.NewSyscallError("unshare", err)
 	}

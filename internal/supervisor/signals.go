@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -9,11 +8,9 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/records"
 )
 
@@ -33,10 +30,14 @@ func Notify(signals chan<- os.Signal) {
 // they wait here until it does, and a move that would leave one behind is aborted.
 type mailbox struct {
 	posted chan struct{} // has room for one
+	ended  chan struct{} // closed once the program has been told to end
 
 	mu      sync.Mutex
 	waiting []syscall.Signal
-	ending  bool // the program has been told to end
+}
+
+func newMailbox() *mailbox {
+	return &mailbox{posted: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
 func (m *mailbox) post(sig syscall.Signal) {
@@ -63,10 +64,13 @@ func (m *mailbox) wake() {
 func (m *mailbox) end(sig syscall.Signal) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.ending || sig == unix.SIGKILL {
+	first := !isClosed(m.ended)
+	if first {
+		close(m.ended)
+	}
+	if first || sig == unix.SIGKILL {
 		m.add(sig)
 	}
-	m.ending = true
 }
 
 // take returns the signals that are due. Only SIGKILL is, for a copy that is held.
@@ -79,20 +83,11 @@ func (m *mailbox) take(held bool) (due []syscall.Signal) {
 	return due
 }
 
-func (m *mailbox) takeUnlessEnding() (due []syscall.Signal, ending bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if !m.ending {
-		due, m.waiting = m.waiting, nil
-	}
-	return due, m.ending
-}
-
 // obstacle returns why the program must not leave now, if it must not.
 func (m *mailbox) obstacle() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.ending {
+	if isClosed(m.ended) {
 		return errEnding
 	}
 	for _, sig := range m.waiting {
@@ -118,6 +113,7 @@ func (s *supervisor) listenForSignals() <-chan struct{} {
 		return nil
 	}
 	unix.CloseOnExec(s.Lifeline)
+	_ = unix.SetNonblock(s.Lifeline, true) // or a thread waits for it
 	abandoned, lifeline := make(chan struct{}), os.NewFile(uintptr(s.Lifeline), "lifeline")
 	go func() {
 		for b := make([]byte, 1); ; {
@@ -140,44 +136,29 @@ func (s *supervisor) listenForSignals() <-chan struct{} {
 // kill waits for no step of a move, since one may hang.
 func (s *supervisor) kill() {
 	s.mail.end(unix.SIGKILL)
-	signalAll(unix.SIGKILL) // they are the task's, or CRIU
+	killAll()
 }
 
 // deliver passes on the signals that are due.
 func (s *supervisor) deliver() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.lent == 0 {
+		s.deliverLocked()
+	}
+}
+
+func (s *supervisor) deliverLocked() {
 	for _, sig := range s.mail.take(s.held) {
 		s.orphans.kill = s.orphans.kill || sig == unix.SIGKILL
 		s.orphans.stop = s.orphans.stop || sig == unix.SIGTERM
-		if root := s.root(); root != 0 && !s.rootEnded { // only this goroutine collects it, so its id is not another's yet
+		if root := s.root(); root != 0 && !s.rootEnded { // it has not been collected, so its id is not another's yet
 			_ = unix.Kill(root, sig)
 		}
 	}
 }
 
-// passingSignals runs a long step in which the program runs too. The caller has mu, so deliver waits. The step is cancelled
-// if the program is told to end.
-func (s *supervisor) passingSignals(ctx context.Context, step func(context.Context) error) error {
-	var passing sync.WaitGroup
-	defer passing.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	passing.Go(func() {
-		for root := s.root(); root != 0 && wait.For(ctx, 20*time.Millisecond); {
-			due, ending := s.mail.takeUnlessEnding()
-			for _, sig := range due {
-				_ = unix.Kill(root, sig) // it cannot have been collected
-			}
-			if ending {
-				cancel(errEnding)
-			}
-		}
-	})
-	return step(ctx)
-}
-
-// keepHere aborts a move whose checkpoint is complete, if it would leave a signal behind.
+// keepHere aborts a move that holds the task, if it would leave a signal behind.
 func (s *supervisor) keepHere() {
 	s.mu.Lock()
 	held := s.held

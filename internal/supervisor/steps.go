@@ -2,16 +2,16 @@ package supervisor
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime"
+	"sync"
 	"time"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/mover"
@@ -20,26 +20,82 @@ import (
 // resumePatience is less than the time that the agent gives the step, after which the task would be lost.
 const resumePatience = 20 * time.Second
 
-var (
-	errEnding = errors.New("the program is ending")
-	errBehind = errors.New("the dump of an aborted move is still running")
-)
+var errBehind = errors.New("the dump of an aborted move is still running")
 
-// rest keeps the supervisor to few threads, since they take process ids. hurry lets a move spread its work.
-func rest()  { runtime.GOMAXPROCS(2) }
-func hurry() { runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), 8))) }
+// A pipeline is a [criu.Pipeline].
+type pipeline interface {
+	mover.Mover
+	mover.Checker
+	Tidy() error
+	Network(mover.Task) (criu.Network, error)
+	Workload() criu.Workload
+}
 
-// steps runs a workload's steps for the agent.
-type steps struct{ *supervisor }
+// steps is a mover's state for one copy of a task. It runs the agent's steps, and tells the supervisor what they mean.
+type steps struct {
+	moverSpec
+	pipeline   pipeline
+	link       *link // nil for a container that has no supervisor
+	privileged bool
+	ending     context.Context // ends when the program has been told to
+	left       chan struct{}   // closed when the mover has no more to do for this copy
+	leaving    sync.Once
 
-func (s steps) do(step func() error) error {
+	mu         sync.Mutex // held for each step
+	held       bool       // a move may have stopped this copy, or has yet to start it
+	moving     bool       // a move has begun in this process
+	cold       bool       // the last one is a cold one
+	unrestored bool       // its restore has failed
+	// late closes when a cancelled checkpoint has ended, and the resumes behind it. Only steps use it, which never overlap.
+	late      chan struct{}
+	namespace *os.File // the copy's, for those
+}
+
+func (s *steps) do(step func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return step()
 }
 
+// leave frees the socket's name at once for the task's next mover.
+func (s *steps) leave() {
+	s.leaving.Do(func() {
+		_ = os.RemoveAll(s.Socket) // or the next one replaces it
+		close(s.left)
+	})
+}
+
+// followSupervisor cancels a preparation if the program is told to end, and clears up if the task does end. over says that it
+// already has, and the mover was started for one last step.
+func (s *steps) followSupervisor(over bool) {
+	var end context.CancelFunc
+	s.ending, end = context.WithCancel(context.Background())
+	go func() {
+		_ = s.link.await("AwaitEnding") // a supervisor that has died is as good a reason
+		end()
+	}()
+	if over {
+		return
+	}
+	go func() {
+		if s.link.await("AwaitOver") != nil { // the agent sees that the supervisor has died, and discards the copy
+			return
+		}
+		end()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if isClosed(s.left) {
+			return
+		}
+		defer s.leave()
+		if err := s.discard(context.Background(), s.Task); err != nil {
+			fmt.Fprintln(os.Stderr, "clear up after the task's end:", err)
+		}
+	}()
+}
+
 // lasting returns the task with a namespace that stays open, for work that may outlast its step.
-func (s steps) lasting(t mover.Task) (_ mover.Task, err error) {
+func (s *steps) lasting(t mover.Task) (_ mover.Task, err error) {
 	if s.namespace == nil && t.NetNS != nil {
 		s.namespace, err = duplicate(t.NetNS)
 	}
@@ -47,36 +103,41 @@ func (s steps) lasting(t mover.Task) (_ mover.Task, err error) {
 }
 
 // Check implements mover.Checker.
-func (s steps) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
+func (s *steps) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
 	if s.behind() {
 		return report, errBehind
 	}
 	err = s.do(func() (err error) {
-		if !s.moving && !s.held && s.Kind == containerKind && s.workload.Root() == 0 { // it was started only for this
+		if !s.moving && !s.held { // it was started only for this
 			defer s.leave()
 		}
-		report, err = s.workload.Check(ctx, t)
+		stamp.At("mover: check")
+		report, err = s.pipeline.Check(ctx, t)
 		return err
 	})
 	return report, err
 }
 
-func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
+func (s *steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	if s.behind() {
 		return errBehind
 	}
 	return s.do(func() error {
+		stamp.At("mover: prepare the checkpoint")
+		defer stamp.At("mover: checkpoint prepared")
 		s.moving, s.cold = true, t.Cold
-		hurry()
-		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
-			return errEnding
+		if err := s.link.tell("CheckMayLeave", none{}); err != nil {
+			return err
 		}
-		network, err := s.workload.Network(t)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(s.ending, func() { cancel(errEnding) })()
+		network, err := s.pipeline.Network(t)
 		if err != nil {
 			return err
 		}
 		head := string(s.Kind)
-		if s.Privileged {
+		if s.privileged {
 			head += privileged
 		}
 		if network.Device != netns.DefaultDevice {
@@ -88,14 +149,14 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 		if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
 			return err
 		}
-		return s.passingSignals(ctx, func(ctx context.Context) error { return s.workload.PrepareCheckpoint(ctx, t, preface) })
+		return s.pipeline.PrepareCheckpoint(ctx, t, preface)
 	})
 }
 
-func (s steps) behind() bool { return s.late != nil && !isClosed(s.late) }
+func (s *steps) behind() bool { return s.late != nil && !isClosed(s.late) }
 
 // await runs a step after any that is late, and leaves it to be late itself if ctx ends first.
-func (s steps) await(ctx context.Context, step func() error) (ended bool, err error) {
+func (s *steps) await(ctx context.Context, step func() error) (ended bool, err error) {
 	before, done, result := s.late, make(chan struct{}), make(chan error, 1)
 	s.late = done
 	go func() {
@@ -114,7 +175,7 @@ func (s steps) await(ctx context.Context, step func() error) (ended bool, err er
 }
 
 // Checkpoint returns once it is cancelled, though a dump cannot be interrupted.
-func (s steps) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
+func (s *steps) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
 	t, err := s.lasting(t)
 	if err == nil {
 		_, err = s.await(ctx, func() error { return s.checkpoint(ctx, t, state) })
@@ -122,57 +183,71 @@ func (s steps) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 	return err
 }
 
-func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
+func (s *steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
 	return s.do(func() error {
-		if s.rootEnded {
-			return errEnding
-		} else if err := cmp.Or(context.Cause(ctx), s.mail.obstacle()); err != nil {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		s.moving = true
+		if err := s.link.tell("Hold", t.Cold); err != nil {
 			return err
 		}
 		s.held = true
-		if err := s.workload.Checkpoint(ctx, t, state); err != nil || t.Cold {
+		stamp.At("mover: checkpoint")
+		defer stamp.At("mover: checkpointed")
+		if err := s.pipeline.Checkpoint(ctx, t, state); err != nil || t.Cold {
 			return err
 		}
-		return s.mail.obstacle()
+		return s.link.tell("CheckMayLeave", none{})
 	})
 }
 
-func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
+func (s *steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	return s.do(func() error {
-		s.held = true
-		hurry()
+		stamp.At("mover: prepare the restore")
+		defer stamp.At("mover: restore prepared")
+		s.moving, s.held = true, true
 		var network criu.Settings
 		rest := bufio.NewReader(preface)
 		line, err := rest.ReadBytes('\n')
-		if err := cmp.Or(err, json.Unmarshal(line, &network)); err != nil {
+		if err == nil {
+			err = json.Unmarshal(line, &network)
+		}
+		if err != nil {
 			return fmt.Errorf("read the task's network settings: %w", err)
 		}
 		if err := network.Apply(); err != nil {
 			return err
 		}
-		return s.workload.PrepareRestore(ctx, t, rest)
+		return s.pipeline.PrepareRestore(ctx, t, rest)
 	})
 }
 
-func (s steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
+func (s *steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
 	return s.do(func() error {
-		err := s.workload.Restore(ctx, t, state)
+		stamp.At("mover: restore")
+		defer stamp.At("mover: restored")
+		err := s.pipeline.Restore(ctx, t, state)
 		s.unrestored = err != nil
 		return err
 	})
 }
 
-// Resume does not fail for a dump that outlasts it. The program then runs as soon as that has ended.
-func (s steps) Resume(ctx context.Context, t mover.Task) error {
-	if !s.behind() {
+// Resume does not fail for a dump or a cold stop that outlasts it. The task then runs as soon as that has ended.
+func (s *steps) Resume(ctx context.Context, t mover.Task) error {
+	if !s.behind() && (!t.Cold || s.moving) { // or else the supervisor may be finishing a dead mover's stop
 		return s.resume(ctx, t)
+	}
+	t, err := s.lasting(t)
+	if err != nil {
+		return err
 	}
 	patience, cancel := context.WithTimeout(ctx, resumePatience)
 	defer cancel()
 	ended, err := s.await(patience, func() error {
-		err := s.resume(context.WithoutCancel(ctx), t.In(s.namespace))
+		err := s.resume(context.WithoutCancel(ctx), t)
 		if err != nil { // of which the agent may never hear
-			fmt.Fprintln(os.Stderr, "perch: after an aborted move:", err)
+			fmt.Fprintln(os.Stderr, "after an aborted move:", err)
 		}
 		return err
 	})
@@ -182,19 +257,22 @@ func (s steps) Resume(ctx context.Context, t mover.Task) error {
 	return err
 }
 
-func (s steps) resume(ctx context.Context, t mover.Task) error {
+func (s *steps) resume(ctx context.Context, t mover.Task) error {
 	s.mu.Lock()
-	err := s.workload.Resume(ctx, t)
-	s.held = s.held && err != nil
-	s.mail.wake()
-	if err == nil && s.workload.Root() == 0 { // a container that stays with its own parent
+	err := s.pipeline.Resume(ctx, t)
+	if err == nil {
+		err = s.link.await("Release")
+	}
+	if err == nil {
+		stamp.At("mover: released")
+		s.held = false
 		s.leave()
 	}
-	go func() {
+	go func() { // packets wait for the answer
 		defer s.mu.Unlock()
-		defer rest()
-		if err := s.workload.Tidy(); err != nil {
-			fmt.Fprintln(os.Stderr, "perch: after a move:", err)
+		stamp.At("mover: tidy")
+		if err := s.pipeline.Tidy(); err != nil {
+			fmt.Fprintln(os.Stderr, "after a move:", err)
 		}
 	}()
 	return err
@@ -202,40 +280,35 @@ func (s steps) resume(ctx context.Context, t mover.Task) error {
 
 // Discard kills a copy that a move holds, since another may be running. One that still runs has been deleted or fenced,
 // and gets time to save its work.
-func (s steps) Discard(ctx context.Context, t mover.Task) error {
-	s.mu.Lock()
-	running, ours := !s.held && !isClosed(s.discarded), s.workload.Root() != 0
-	if c, ok := s.workload.Workload().(*criu.Container); ok && running && !ours {
-		c.Terminate(ctx, t, StopGrace)
-	}
-	s.mu.Unlock()
-	if running && ours {
-		select {
-		case s.stop <- struct{}{}:
-		default:
-		}
-		select {
-		case <-s.over:
-		case <-time.After(2 * StopGrace): // even SIGKILL waits for some calls
-		}
-	}
+func (s *steps) Discard(ctx context.Context, t mover.Task) error {
 	return s.do(func() error {
 		defer s.leave()
-		return s.discardWorkload(ctx, t)
+		stamp.At("mover: discard")
+		if !s.held && t.Fate != mover.Moved && t.Fate != mover.Abandoned {
+			s.terminate(ctx, t)
+		}
+		_ = s.link.tell("Leave", none{}) // a supervisor that does not hear that ends with its task
+		stamp.At("mover: left")
+		return s.discard(ctx, t)
 	})
 }
 
-func (s *supervisor) discardWorkload(ctx context.Context, t mover.Task) error {
+// terminate leaves whatever goes wrong to the discard that follows.
+func (s *steps) terminate(ctx context.Context, t mover.Task) {
+	if s.link != nil {
+		if given, err := s.link.Parentage(); err == nil && given.Root != 0 {
+			_ = s.link.await("Terminate")
+			return
+		}
+	}
+	if c, ok := s.pipeline.Workload().(*criu.Container); ok {
+		c.Terminate(ctx, t, StopGrace)
+	}
+}
+
+func (s *steps) discard(ctx context.Context, t mover.Task) error {
 	if s.unrestored { // the agent calls that a loss, but no such move commits
 		t.Fate = mover.Abandoned
 	}
-	return s.workload.Discard(ctx, t)
-}
-
-// leave ends the supervisor, and frees its socket's name at once for the task's next one.
-func (s *supervisor) leave() {
-	s.discard.Do(func() {
-		_ = os.RemoveAll(SocketPath(s.Task)) // or the next one replaces it
-		close(s.discarded)
-	})
+	return s.pipeline.Discard(ctx, t)
 }

@@ -2,11 +2,8 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"io"
-	"os/exec"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +11,9 @@ import (
 	"perch.example/perch/mover"
 )
 
-// slowDump is a workload whose checkpoint ignores its context, as CRIU's dump must.
+// slowDump is a pipeline whose checkpoint ignores its context, as CRIU's dump must.
 type slowDump struct {
-	workload
+	pipeline
 	takes   time.Duration
 	stopped atomic.Bool
 }
@@ -32,7 +29,6 @@ func (w *slowDump) Resume(context.Context, mover.Task) error {
 	return nil
 }
 
-func (*slowDump) Root() int   { return 1 }
 func (*slowDump) Tidy() error { return nil }
 
 func TestAProgramOutlivesADumpThatOutlastsItsMove(t *testing.T) {
@@ -40,7 +36,7 @@ func TestAProgramOutlivesADumpThatOutlastsItsMove(t *testing.T) {
 	for _, takes := range []time.Duration{stall + time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			w, began := &slowDump{takes: takes}, time.Now()
-			s := steps{&supervisor{workload: w}}
+			s := &steps{pipeline: w, left: make(chan struct{})}
 			ctx, cancel := context.WithTimeout(t.Context(), stall)
 			defer cancel()
 			if err := s.Checkpoint(ctx, mover.Task{}, io.Discard); err == nil || time.Since(began) != stall {
@@ -61,26 +57,5 @@ func TestAProgramOutlivesADumpThatOutlastsItsMove(t *testing.T) {
 				t.Errorf("the program does not run after a dump of %v", takes)
 			}
 		})
-	}
-}
-
-func TestSignalsReachAProgramWhileItIsCopied(t *testing.T) {
-	program := exec.Command("sleep", "60")
-	if err := program.Start(); err != nil {
-		t.Fatal(err)
-	}
-	s := &supervisor{fixed: program.Process.Pid}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	if err := s.passingSignals(ctx, func(ctx context.Context) error {
-		s.mail.post(syscall.SIGUSR1)
-		if err := program.Wait(); program.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGUSR1 {
-			t.Error("the program ended with", err)
-		}
-		s.mail.end(syscall.SIGTERM)
-		<-ctx.Done()
-		return context.Cause(ctx)
-	}); !errors.Is(err, errEnding) {
-		t.Error("the copy ended with", err)
 	}
 }

@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,57 +25,60 @@ import (
 	"perch.example/perch/mover"
 )
 
-// A workload is the processes of a task that can move.
-type workload interface {
-	mover.Mover
-	mover.Checker
-	Root() int
-	Tidy() error
-	Network(mover.Task) (criu.Network, error)
-	Workload() criu.Workload
-}
+var errEnding = errors.New("the program is ending")
 
 // A supervisor is the state of Main.
 type supervisor struct {
 	spec
 	relay    relay
-	recorder *files.Recorder // of a program that can move
-	mail     mailbox
-	// mu is held for each step of a move, and to collect or signal processes. So a step's own children are its to wait for.
-	mu         sync.Mutex
-	workload   workload // nil for a fixed program
-	fixed      int      // its id
-	held       bool     // a move may have stopped this copy, or has yet to start it
-	moving     bool     // a move has begun in this process
-	cold       bool     // the last one is a cold one
-	unrestored bool     // its restore has failed
-	rootEnded  bool
-	orphans    orphans
-	stop       chan struct{} // asks for a running program's end, and has room for one
-	over       chan struct{} // closed once all its processes have ended
-	discarded  chan struct{}
-	discard    sync.Once
-	// late closes when a cancelled checkpoint has ended, and the resumes behind it. Only steps use it, which never overlap.
-	late      chan struct{}
-	namespace *os.File // the copy's, for those
+	recorder *files.Recorder   // of a program that can move
+	parent   *criu.LocalParent // nil for a fixed program
+	fixed    int               // its id
+	mail     *mailbox
+	mover    atomic.Pointer[attachedMover]
+	orphans  orphans
+
+	ended     chan os.Signal // has room for one, and says that there may be children to collect
+	stop      chan struct{}  // asks for a running program's end, and has room for one
+	over      chan struct{}  // closed once all its processes have ended
+	discarded chan struct{}
+	discard   sync.Once
+
+	// mu is held to collect or signal processes, and is never held for long.
+	mu        sync.Mutex
+	recipe    *Recipe
+	held      bool // a move may have stopped this copy, or has yet to start it
+	cold      bool // that move is a cold one
+	rootEnded bool
+	lent      int // calls that wait for children of their own
+
+	reloading sync.Mutex // held while a cold move stops, loads or starts the program
+	reload    *reload
+	runtimes  sync.RWMutex // held for reading while runc runs for a mover
 }
 
-// Main supervises a task until it ends or leaves, and returns its program's exit code.
+// Main supervises a task until it ends or leaves, and returns its program's exit code. It also runs movers and their helpers.
 func Main(args []string) (code int, err error) {
+	if len(args) == 2 && args[0] == moverCommand {
+		return 0, runMover(args[1])
+	}
 	if slices.Equal(args, criu.RechargeCommand[1:]) {
 		return 0, criu.Recharge()
 	}
-	rest()
 	runtime.LockOSThread()      // others take the first thread's user and namespaces for the process's
 	debug.SetTraceback("crash") // so that no crash passes for the program's exit
-	s := &supervisor{stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{})}
-	s.mail.posted = make(chan struct{}, 1)
+	s := &supervisor{
+		mail: newMailbox(), ended: make(chan os.Signal, 1), stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{}),
+	}
 	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
 		return 0, fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
 	s.Args, s.relay.log.path, s.relay.readAhead = args[1:], s.Log, s.Stdin
-	ended := make(chan os.Signal, 1)
-	signal.Notify(ended, unix.SIGCHLD)
+	s.held = s.Arriving
+	if s.Kind == programKind {
+		reserveResources()
+	}
+	signal.Notify(s.ended, unix.SIGCHLD)
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
 	abandoned := s.listenForSignals()
 	if err := s.begin(); err != nil {
@@ -100,7 +102,9 @@ func Main(args []string) (code int, err error) {
 			s.mail.end(unix.SIGTERM)
 			startGrace()
 		case <-s.discarded:
-			s.collect() // which waits for a move's tidying
+			if err := s.clearUp(); err != nil {
+				return 0, err
+			}
 			s.relay.wait()
 			s.reportMissed()
 			return s.exit(128 + int(unix.SIGKILL)), nil
@@ -110,7 +114,7 @@ func Main(args []string) (code int, err error) {
 			startGrace()
 		case <-overdue:
 			s.mail.end(unix.SIGKILL)
-		case <-ended:
+		case <-s.ended:
 			if got, ok := s.collect(); ok {
 				status = &got
 				if s.orphans.stop = s.orphans.stop || got.Signaled() || s.Kind == containerKind; s.orphans.stop {
@@ -123,9 +127,8 @@ func Main(args []string) (code int, err error) {
 		if status == nil {
 			continue
 		}
-		if s.Kind == containerKind || !s.orphans.end() { // a container's processes end with its first
+		if s.Kind == containerKind || !s.endOrphans() { // a container's processes end with its first
 			s.keepHere() // a SIGKILL may have overtaken its notice
-			close(s.over)
 			err = s.end(*status, abandoned)
 			return s.exit(exitCode(*status)), err
 		}
@@ -142,8 +145,8 @@ func (s *supervisor) exit(code int) int {
 
 // begin sets up the namespaces, and starts the program if there is one.
 func (s *supervisor) begin() error {
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return fmt.Errorf("set up the task's mounts: %w", err)
+	if err := enslaveMounts(); err != nil {
+		return err
 	}
 	if err := s.recordFiles(); err != nil {
 		return err
@@ -167,70 +170,94 @@ func (s *supervisor) begin() error {
 		return os.NewSyscallError("close_range", err)
 	}
 	if len(s.Args) == 0 {
-		// Only the new process can give up the agent's protection from the OOM killer before it has children.
-		if err := os.WriteFile("/proc/self/oom_score_adj", []byte("0"), 0); err != nil && !errors.Is(err, os.ErrPermission) {
-			return err // without permission, the score is higher already
+		if err := exposeToOOMKiller(); err != nil {
+			return err
 		}
 	}
-	scratch, err := s.mount()
-	if err != nil {
-		return fmt.Errorf("set up the task's mounts: %w", err)
-	}
+	s.parent = criu.NewLocalParent(&s.relay)
 	if s.Kind == containerKind {
-		s.workload = s.pipeline(scratch, criu.NewContainer(containerNote(s.Task), s.Task.Container, &s.relay))
 		return adoptOrphans()
 	}
-	program := &program{Program: criu.NewProgram(&s.relay), supervisor: s}
-	if s.recorder != nil {
-		program.Own = s.recorder.Own
+	if err := mountScratch(s.Task); err != nil || s.Arriving {
+		return err
 	}
-	s.workload = s.pipeline(scratch, program)
-	if len(s.Args) == 0 {
-		return nil
-	}
-	return program.first()
+	return s.startFirst()
 }
 
-// mount returns a directory in memory that no other process sees and that ends with this one.
-func (s *supervisor) mount() (scratch string, err error) {
-	scratch = filepath.Join(socketDir(s.Task.Dir), "scratch")
-	if err := os.MkdirAll(scratch, 0o700); err != nil {
-		return "", err
+// enslaveMounts keeps what this process mounts in its own new namespace from reaching the machine.
+func enslaveMounts() error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("set up the task's mounts: %w", err)
 	}
-	return scratch, unix.Mount("perch", scratch, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=0700,size=90%")
+	return nil
 }
 
-// serve takes the steps of moves. Stopping waits until the last one has been answered.
+// mountScratch gives movers a directory in memory that ends with this mount namespace. Its pages count against their writer.
+func mountScratch(t mover.Task) error {
+	if err := os.MkdirAll(scratchDir(t), 0o700); err != nil {
+		return err
+	}
+	if err := unix.Mount("perch", scratchDir(t), "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=0700,size=90%"); err != nil {
+		return fmt.Errorf("mount a tmpfs for the task's moves: %w", err)
+	}
+	return nil
+}
+
+// serve answers movers, and an agent of release 0.6. Stopping waits until that agent's last step has been answered.
 func (s *supervisor) serve() (stop func(), err error) {
-	if s.workload == nil {
+	if s.parent == nil {
 		return func() {}, nil
 	}
-	file := os.NewFile(listenerFD, "listener")
-	listener, err := net.FileListener(file)
-	if err := errors.Join(err, file.Close()); err != nil {
+	links, err := inheritedListener(linkFD)
+	if err != nil {
 		return nil, err
 	}
+	go s.serveLinks(links)
+	steps, err := inheritedListener(listenerFD)
+	if err != nil {
+		return nil, err
+	}
+	movers := &dispatcher{complain: func(_ mover.Task, line string) { fmt.Fprintln(os.Stderr, "perch: its mover says:", line) }}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
-	serving.Go(func() { mover.Serve(ctx, listener.(*net.UnixListener), steps{s}) })
+	serving.Go(func() { mover.Serve(ctx, steps, movers) })
 	return func() {
+		movers.awaitIdle(s.Task) // since a Discard that is cancelled would seem to have failed
 		cancel()
 		serving.Wait()
 	}, nil
 }
 
 func (s *supervisor) root() int {
-	if s.workload == nil {
+	if s.parent == nil {
 		return s.fixed
 	}
-	return s.workload.Root()
+	return s.parent.Root()
+}
+
+// lendChildren keeps the supervisor from collecting or signalling any child until done is called, so that the caller may
+// wait for some itself.
+func (s *supervisor) lendChildren() (done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lent++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.lent--
+		s.mail.wake()
+		select {
+		case s.ended <- unix.SIGCHLD:
+		default:
+		}
+	}
 }
 
 // collect takes the processes that have ended, orphans included, and reports whether the root was one.
 func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for {
+	for s.lent == 0 {
 		var got syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &got, syscall.WNOHANG, nil)
 		switch {
@@ -241,20 +268,32 @@ func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
 			status, ended, s.rootEnded = got, true, true
 		}
 	}
+	return status, ended
+}
+
+// clearUp ends whatever is left of the task. A mover may first finish its step, and clear up after itself.
+func (s *supervisor) clearUp() error {
+	if s.Kind == containerKind && !s.Arriving && s.root() == 0 { // the containers have stayed with their own parent
+		s.awaitMover()
+		return nil
+	}
+	close(s.over)
+	s.awaitMover()
+	if s.Kind != containerKind {
+		killAll()
+		return nil
+	}
+	return criu.NewContainer(containerNote(s.Task), "", nil).Discard(context.Background(), s.Task)
 }
 
 // end clears up after the root has ended. The task is reported lost unless `perch run` is there to delete it.
 func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) error {
-	s.mu.Lock()
-	var err error
-	gone, frozen := isClosed(s.discarded), s.held && !s.cold
-	if s.workload != nil && !gone {
-		err = s.discardWorkload(context.Background(), s.Task) // whatever is left
-	}
-	s.mu.Unlock()
-	if err != nil {
+	if err := s.clearUp(); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	gone, frozen := isClosed(s.discarded), s.held && !s.cold
+	s.mu.Unlock()
 	if s.relay.wait(); gone {
 		s.reportMissed()
 	}
@@ -284,8 +323,6 @@ func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) e
 			cause += "; " + err.Error()
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	return mover.Ended(s.Task, cause)
 }
 

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,10 +29,13 @@ func Visit(namespace *os.File, machineDir string, cmd *exec.Cmd) (mounts *os.Fil
 }
 
 func enterNetwork(namespace *os.File, machineDir string) error {
-	if err := cmp.Or(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET), unix.Unshare(unix.CLONE_NEWNS)); err != nil {
+	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
 		return err
 	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	if err := enslaveMounts(); err != nil {
 		return err
 	}
 	return mountResolver(machineDir, cover)

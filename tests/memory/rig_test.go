@@ -60,18 +60,18 @@ func supervise(scratch, run string, command []string) {
 	check(unix.Mount("proc", "/proc", "proc", 0, ""), unix.Mount("scratch", scratch, "tmpfs", 0, ""), unix.Mount(run, "/run", "", unix.MS_BIND, ""))
 	lo := must(netlink.LinkByName("lo"))
 	check(netlink.LinkSetUp(lo), netlink.AddrAdd(lo, must(netlink.ParseAddr(task.ID.String()+"/128"))))
-	program := criu.NewProgram(stdio{})
+	parent := criu.NewLocalParent(stdio{})
 	if len(command) > 0 {
 		cmd := exec.Command(command[0], command[1:]...)
 		cmd.Env = []string{"GLIBC_TUNABLES=glibc.pthread.rseq=0", "LARGE_FILE=" + must(os.Executable())} // rseq would write each copy's processor in its memory
-		check(program.Start(cmd))
+		check(parent.Start(cmd))
 	}
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // which ends with the test
 		os.Exit(1)
 	}()
 	listener := must(net.FileListener(os.NewFile(3, "listener")))
-	pipeline := criu.NewPipeline(scratch+"/images", program)
+	pipeline := criu.NewPipeline(scratch+"/images", criu.NewProgram(parent, scratch))
 	must(pipeline.Network(task))
 	mover.Serve(context.Background(), listener.(*net.UnixListener), tidy{pipeline})
 }

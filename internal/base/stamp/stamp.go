@@ -5,7 +5,9 @@ package stamp
 import (
 	"fmt"
 	"os"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -18,7 +20,28 @@ var file = sync.OnceValue(func() *os.File {
 func At(event string) {
 	if file() != nil {
 		_, _ = fmt.Fprintln(file(), time.Now().UnixMicro(), event)
+		dieIfAsked(event)
 	}
+}
+
+// dieIfAsked lets a test kill a process at any event. $PERCH_STAMPS_KILL names a file that has the event's beginning, and
+// perhaps a delay on a second line. The one process that removes the file is killed.
+func dieIfAsked(event string) {
+	path := os.Getenv("PERCH_STAMPS_KILL")
+	if path == "" {
+		return
+	}
+	text, err := os.ReadFile(path)
+	wanted, later, _ := strings.Cut(string(text), "\n")
+	if err != nil || wanted == "" || !strings.HasPrefix(event, wanted) || os.Remove(path) != nil {
+		return
+	}
+	die := func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) }
+	if delay, err := time.ParseDuration(later); err == nil {
+		time.AfterFunc(delay, die)
+		return
+	}
+	die()
 }
 
 // WantsLogs reports whether $PERCH_STAMPS_LOGS asks for other programs' detailed logs too, which slow them.

@@ -114,6 +114,11 @@ var (
 var ownGroup = sync.OnceValues(func() (cgroup, error) { return groupOf(procfs.Self()) })
 
 func groupOf(process procfs.Proc, err error) (cgroup, error) {
+	return groupWith("memory", process, err)
+}
+
+// groupWith returns the process's cgroup that has a controller, if any has.
+func groupWith(controller string, process procfs.Proc, err error) (cgroup, error) {
 	if err != nil {
 		return cgroup{}, err
 	}
@@ -124,14 +129,14 @@ func groupOf(process procfs.Proc, err error) (cgroup, error) {
 		return cgroup{}, err
 	}
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
-	return findGroup(groups, mounts), err
+	return findGroup(controller, groups, mounts), err
 }
 
-func findGroup(groups []procfs.Cgroup, mounts []*mountinfo.Info) cgroup {
+func findGroup(controller string, groups []procfs.Cgroup, mounts []*mountinfo.Info) cgroup {
 	found, shows := cgroup{files: version1}, func(m *mountinfo.Info) bool {
-		return m.FSType == "cgroup" && slices.Contains(strings.Split(m.VFSOptions, ","), "memory")
+		return m.FSType == "cgroup" && slices.Contains(strings.Split(m.VFSOptions, ","), controller)
 	}
-	i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, "memory") })
+	i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, controller) })
 	if i < 0 {
 		i = slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return g.HierarchyID == 0 })
 		found.files, shows = version2, func(m *mountinfo.Info) bool { return m.FSType == "cgroup2" }

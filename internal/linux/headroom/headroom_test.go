@@ -37,7 +37,7 @@ func TestTheTightestLimitBinds(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		got, err := memoryIn(dir, findGroup(c.groups, []*mountinfo.Info{
+		got, err := memoryIn(dir, findGroup("memory", c.groups, []*mountinfo.Info{
 			{FSType: "cgroup", VFSOptions: "rw,cpu", Root: "/", Mountpoint: dir + "/cpu"},
 			{FSType: "cgroup2", Root: "/", Mountpoint: dir + "/v2"},
 			{FSType: "cgroup", VFSOptions: "rw,memory", Root: "/outer", Mountpoint: dir + "/v1"},

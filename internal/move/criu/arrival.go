@@ -15,6 +15,7 @@ import (
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
@@ -24,13 +25,17 @@ import (
 
 // adopt writes the bundle that the container will start from. One that has an engine keeps the configuration that this
 // machine's gave it, and takes only the limits that it has now.
-func (m *member) adopt(b bundle) (err error) {
+func (c *Container) adopt(m *member, b bundle) (err error) {
 	if err := runc.CheckConfig(b.Config); err != nil {
 		return err
 	}
 	m.bundle, m.due = b, true
 	if m.record == nil {
-		m.placeBare()
+		parent, err := c.parentPID()
+		if err != nil {
+			return err
+		}
+		m.placeBare(parent)
 	} else {
 		m.standIn = m.record.StandIn()
 		if m.Config, err = m.record.Config(); err != nil {
@@ -51,12 +56,24 @@ func (m *member) adopt(b bundle) (err error) {
 }
 
 func (m *member) writeBundle() error {
-	return cmp.Or(os.MkdirAll(m.home, 0o700), runc.WriteConfig(m.home, m.Config))
+	if err := os.MkdirAll(m.home, 0o700); err != nil {
+		return err
+	}
+	return runc.WriteConfig(m.home, m.Config)
 }
 
-// placeBare gives a container that has no engine this process's network, and a cgroup that is known beforehand.
-func (m *member) placeBare() {
-	runc.JoinNetwork(m.Config, procPath(os.Getpid(), "ns/net"))
+// parentPID returns the id of the process that starts the containers which have no engine.
+func (c *Container) parentPID() (int, error) {
+	if c.parent == nil {
+		return 0, errors.New("the task has no supervisor to start its container")
+	}
+	given, err := c.parent.Parentage()
+	return given.PID, err
+}
+
+// placeBare gives a container that has no engine its parent's network, and a cgroup that is known beforehand.
+func (m *member) placeBare(parent int) {
+	runc.JoinNetwork(m.Config, procPath(parent, "ns/net"))
 	if path := m.Config.Linux.CgroupsPath; !filepath.IsAbs(path) || filepath.Dir(path) == bareCgroups {
 		m.Config.Linux.CgroupsPath = filepath.Join(bareCgroups, rand.Text())
 	}
@@ -83,7 +100,7 @@ func (a *arrival) end() error {
 	return a.interception.end()
 }
 
-// ourRoot leads to this process's mounts, which a stand-in does not have.
+// ourRoot leads to this process's mounts, which neither a stand-in nor a supervisor has.
 func ourRoot() string { return procPath(os.Getpid(), "root") }
 
 // readyRestore has runc make the container's cgroups, and start a CRIU in them.
@@ -93,10 +110,18 @@ func (c *Container) readyRestore(ctx context.Context, t mover.Task, m *member, i
 		return err
 	}
 	if m.Stdio != nil {
-		err = images.writeJSON(stdioName, m.Stdio)
 		defer func() { _ = os.Remove(images.path(stdioName)) }() // or the source's is added to it, and never read
+		if err := images.writeJSON(stdioName, m.Stdio); err != nil {
+			return err
+		}
 	}
-	if err := cmp.Or(err, runc.WriteConfig(m.home, a.layout.Resolve(m.Config)), m.writeRestoreSettings(images), writeShim(images.WorkDir())); err != nil {
+	if err := runc.WriteConfig(m.home, a.layout.Resolve(m.Config)); err != nil {
+		return err
+	}
+	if err := m.writeRestoreSettings(images); err != nil {
+		return err
+	}
+	if err := writeShim(images.WorkDir()); err != nil {
 		return err
 	}
 	order := wrapper.Order{
@@ -123,10 +148,13 @@ func (m *member) writeRestoreSettings(images Images) error {
 		return err
 	}
 	settings, err := cgroups.YardSetting(filepath.Join(m.home, "cgroups"))
+	if err != nil {
+		return err
+	}
 	if path := m.runtime.CgroupPath(m.Config); path != "" {
 		settings += cgroups.At(path).RestoreSettings(m.Config)
 	}
-	return cmp.Or(err, extendSettings(images, m.home, settings))
+	return extendSettings(images, m.home, settings)
 }
 
 // restore runs once the container's files are all there. runc is let go as soon as CRIU has no more use for its mounts, and
@@ -154,16 +182,22 @@ func (m *member) restore(images Images) error {
 	var unheard error
 	err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
 		images.notice(n.GetScript())
-		unheard = cmp.Or(unheard, a.follow(n))
+		if unheard == nil {
+			unheard = a.follow(n)
+		}
 		return unheard
 	})
 	if err != nil { // or runc could not remove the cgroups
 		m.criu.end()
 	}
-	if failure := a.end(); unheard != nil || err == nil {
-		return cmp.Or(failure, unheard, a.imposeQuota())
+	failure := a.end()
+	if unheard != nil { // runc's own complaint says why it did not hear
+		return cmp.Or(failure, unheard)
 	}
-	return err
+	if err := cmp.Or(err, failure); err != nil {
+		return err
+	}
+	return a.imposeQuota()
 }
 
 func (m *member) checkLayout() error {
@@ -234,58 +268,44 @@ func (c *Container) start(m *member, o wrapper.Order) (err error) {
 
 // startChild starts a container that has no engine.
 func (c *Container) startChild(m *member, o wrapper.Order) error {
-	pipes, err := c.sharedPipes()
-	if err != nil {
-		return err
-	}
 	log, pidFile := filepath.Join(m.home, "runc.log"), filepath.Join(m.home, "pid")
 	cmd := m.runtime.Detached(log, m.ID, m.home, pidFile, o.Args)
-	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, pipes[0], pipes[1], pipes[2]
-	cmd.ExtraFiles = runc.WithLine(o.Line)
-	if o.Network == "" {
-		err = cmd.Run()
-	} else {
-		err = runc.Restoring(o.Network, cmd.Run)
-	}
-	if err != nil {
+	cmd.Env, cmd.ExtraFiles = o.Env, runc.WithLine(o.Line)
+	if err := c.parent.RunRuntime(cmd, RuntimeCall{ID: m.ID, Note: c.note, Network: o.Network}); err != nil {
 		// A runc that was killed leaves the id taken, by a state with no container.
 		if _, missing := m.runtime.Client().State(context.Background(), m.ID); missing != nil && strings.Contains(missing.Error(), "does not exist") {
 			_ = m.runtime.Delete(context.Background(), m.ID) // or else the next try says so
 		}
 		return runc.Explain(err, log)
 	}
-	if err := c.noteChild(m); err != nil {
+	stamp.At("runc has ended")
+	m.ours = true
+	root, err := readNumber(pidFile)
+	if err != nil {
 		return err
 	}
-	if m.root, err = readNumber(pidFile); m == c.members[0] {
-		c.root.Store(int64(m.root))
-	}
-	return err
+	return c.tookChild(m, root)
 }
 
-// sharedPipes returns the input and output of all the supervisor's children, which Tidy closes.
-func (c *Container) sharedPipes() ([3]*os.File, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.pipes == nil {
-		pipes, err := c.stdio.Pipes()
-		if err != nil {
-			return pipes, err
-		}
-		c.pipes = &pipes
+// tookChild follows the start of a container that has no engine.
+func (c *Container) tookChild(m *member, root int) error {
+	m.root = root
+	if m != c.members[0] {
+		return nil
 	}
-	return *c.pipes, nil
+	return c.parent.SetRoot(root)
 }
 
-func (c *Container) noteChild(started *member) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	started.ours = true
+// orderNote lists the supervisor's children in the members' order, in which their next move finds them.
+func (c *Container) orderNote() error {
 	var ids []string
 	for _, m := range c.members {
-		if m.ours {
+		if m.record == nil && m.ours {
 			ids = append(ids, m.ID)
 		}
 	}
-	return os.WriteFile(c.note, []byte(strings.Join(ids, " ")), 0o600)
+	if _, err := os.Stat(c.note); len(ids) < 2 || gone(err) { // they may have another parent
+		return nil
+	}
+	return replaceFile(c.note, []byte(strings.Join(ids, " ")))
 }

@@ -28,7 +28,7 @@ import (
 // control first. A tracer can still run their threads, but Linux stops each again as its tracer goes, before another
 // instruction. All that a dump changes is noted beforehand, so mend can undo it. See journal/killed-dump.md.
 type brake struct {
-	// path is that of a copy of the notes, for the next supervisor. A program ends with its own, and has none.
+	// path is that of a copy of the notes, for the next mover.
 	path string
 
 	mu    sync.Mutex
@@ -61,7 +61,7 @@ type brakeNote struct {
 // A usedSocket has the options that a dump changes.
 type usedSocket struct {
 	FD, PeekOffset, ReuseAddress int
-	Name                         string // which earlier supervisors did not note
+	Name                         string // which earlier movers did not note
 }
 
 // A usedPlace is how far a directory had been listed.
@@ -101,7 +101,7 @@ func (b *brake) merge(n brakeNote) {
 	}
 }
 
-// load takes over the notes of a supervisor that has died. It had not acted on one that is cut short.
+// load takes over the notes of a mover that has died. It had not acted on one that is cut short.
 func (b *brake) load() error {
 	text, err := os.ReadFile(b.path)
 	if gone(err) {
@@ -119,7 +119,10 @@ func (b *brake) load() error {
 func (b *brake) apply(tree *Tree) error {
 	tree.brake = b
 	told, err := b.stopWhenMovable(*tree)
-	if err := cmp.Or(err, tree.settle()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := tree.settle(); err != nil {
 		return err
 	}
 	stamp.At("source: stopped")
@@ -179,7 +182,7 @@ func (b *brake) holds(pid int) bool {
 	return n != nil && n.Running
 }
 
-// brakeWorkers bounds the supervisor's threads, which take a program's process ids.
+// brakeWorkers bounds the mover's threads, which take a program's process ids.
 const brakeWorkers = 8
 
 // stop goes from parents to their children, since one may wait for its child's exec, and none may find its child stopped.
@@ -284,8 +287,11 @@ func (b *brake) save(pid int, s status) error {
 		return err
 	}
 	stops, waiting, err := findStops(s.ownID, saved.Threads)
+	if err != nil {
+		return err
+	}
 	saved.ChooseTripwire(s.caught | s.pending | waiting)
-	if err := cmp.Or(err, b.note(brakeNote{PID: pid, Saved: saved, Stops: stops})); err != nil {
+	if err := b.note(brakeNote{PID: pid, Saved: saved, Stops: stops}); err != nil {
 		return err
 	}
 	return saved.Arm(func(old trace.Action) error { return b.note(brakeNote{PID: pid, Trap: &old}) })
@@ -315,7 +321,10 @@ func (b *brake) noteSockets(tree Tree) error {
 			reuse, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR)
 			return append(all, usedSocket{d.number, offset, reuse, d.name}), err
 		})
-		if err := cmp.Or(err, b.note(brakeNote{PID: p.pid, Sockets: used})); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := b.note(brakeNote{PID: p.pid, Sockets: used}); err != nil {
 			return err
 		}
 	}
@@ -326,6 +335,9 @@ func (b *brake) noteSockets(tree Tree) error {
 // carry on each one's wait, which a dump makes the kernel forget.
 func (b *brake) seized(tree Tree) (map[int]string, error) {
 	threads, err := hiddenThreads(tree.Root)
+	if err != nil {
+		return nil, err
+	}
 	restarts := map[int]string{}
 	for tid, t := range threads {
 		restarts[tid] = t.Restart
@@ -335,9 +347,14 @@ func (b *brake) seized(tree Tree) (map[int]string, error) {
 		if t, found := threads[p.pid]; found && !t.Stopped {
 			return nil, fmt.Errorf("hold process %q: %w", p.name, trace.ErrContinued)
 		}
-		err = cmp.Or(err, b.note(brakeNote{PID: p.pid, Restart: restarts[p.pid]}), unix.Tgkill(p.pid, p.pid, b.noted(p.pid).Saved.Tripwire))
+		if err := b.note(brakeNote{PID: p.pid, Restart: restarts[p.pid]}); err != nil {
+			return nil, err
+		}
+		if err := unix.Tgkill(p.pid, p.pid, b.noted(p.pid).Saved.Tripwire); err != nil {
+			return nil, os.NewSyscallError("tgkill", err)
+		}
 	}
-	return restarts, err
+	return restarts, nil
 }
 
 // hide takes what the brake has changed out of a dump's images.
@@ -421,12 +438,12 @@ func (n *brakeNote) rescue() error {
 	}
 	tids, err := threadsOf(n.PID)
 	diverted, unrescued := spread(slices.DeleteFunc(n.Saved.Threads, func(c trace.Context) bool { return !slices.Contains(tids, c.Thread) }), n.Saved.RescueThreads)
-	if err := cmp.Or(err, unrescued, endRepairs(Tree{still: []process{{pid: n.PID}}})); err != nil {
+	if err := errors.Join(err, unrescued, endRepairs(Tree{still: []process{{pid: n.PID}}})); err != nil {
 		return err
 	} else if armed, err := n.Saved.IsArmed(); !armed {
 		return err
 	}
-	return cmp.Or(n.Saved.Clean(n.Free, false, len(diverted) > 0), n.restoreSockets())
+	return errors.Join(n.Saved.Clean(n.Free, false, len(diverted) > 0), n.restoreSockets())
 }
 
 func (n *brakeNote) restoreSockets() (err error) {
@@ -434,7 +451,7 @@ func (n *brakeNote) restoreSockets() (err error) {
 		if name, _ := nameOf(descriptor{pid: n.PID, number: s.FD}.link()); name != cmp.Or(s.Name, name) {
 			continue
 		}
-		err = cmp.Or(err, borrow(n.PID, s.FD, func(fd int) error {
+		err = errors.Join(err, borrow(n.PID, s.FD, func(fd int) error {
 			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, s.PeekOffset)
 			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, s.ReuseAddress)
 		}))
@@ -454,9 +471,9 @@ func (n *brakeNote) restore(root int) error {
 	if err := n.Saved.Clean(n.Free, serving, len(diverted) > 0); err != nil {
 		return err
 	}
-	err = cmp.Or(endRepairs(Tree{still: []process{{pid: n.PID}}}), n.restoreSockets())
+	err = errors.Join(endRepairs(Tree{still: []process{{pid: n.PID}}}), n.restoreSockets())
 	for _, p := range n.Places {
-		err = cmp.Or(err, borrow(n.PID, p.FD, func(fd int) error {
+		err = errors.Join(err, borrow(n.PID, p.FD, func(fd int) error {
 			_, err := unix.Seek(fd, p.Place, io.SeekStart)
 			return err
 		}))
@@ -464,12 +481,12 @@ func (n *brakeNote) restore(root int) error {
 	for _, s := range n.Services {
 		_ = borrow(n.PID, s.FD, func(fd int) error { return connectIn(Tree{Root: root, Container: true}, fd, s.Path) }) // or it has gone
 	}
-	return cmp.Or(err, typeEOFs(subject{descriptor{pid: n.PID}, &hiddenView{tree: Tree{Root: root}}, nil}, n.EOFs))
+	return errors.Join(err, typeEOFs(subject{descriptor{pid: n.PID}, &hiddenView{tree: Tree{Root: root}}, nil}, n.EOFs))
 }
 
 // lift is release for a tree that has only been stopped, and so gets no mend.
 func (b *brake) lift(tree Tree) error {
-	return cmp.Or(tree.eachProcess(b.noteStops), repeatEndlessWaits(tree), b.release(tree.Root))
+	return errors.Join(tree.eachProcess(b.noteStops), repeatEndlessWaits(tree), b.release(tree.Root))
 }
 
 // release continues the processes that were running.

@@ -216,6 +216,36 @@ func TestASleepIsFoundThatWasJustAboutToGoOn(t *testing.T) {
 	}
 }
 
+func TestASleepIsCarriedOnThoughTheLastMoverDiedInDoingSo(t *testing.T) {
+	t.Parallel()
+	root, before := sleepers(t)
+	call := must(callOf(root))
+	tree, b := Tree{Root: root}, new(brake)
+	must(0, b.apply(&tree))
+	sleeps := must(readSleeps(tree, must(b.seized(tree))))
+	b.mend(t.Context(), root)
+	s := sleeps[slices.IndexFunc(sleeps, func(s sleep) bool { return s.tid == root })]
+	must(0, spare.Thread(func() error { // it takes carryOn's first steps
+		var regs unix.PtraceRegs
+		thread := must(trace.Seize(root))
+		stop := must(thread.Wait())
+		must(0, unix.PtraceGetRegs(root, &regs))
+		regs.Rax, regs.Orig_rax, regs.Rip = s.Call, ^uint64(0), regs.Rip-trace.CallSize
+		must(0, s.shorten(thread, &regs, time.Hour))
+		return thread.Release(&regs, stop)
+	}))
+	must(awaitStop(root, time.Minute))
+	resumeSleeps(sleeps)
+	must(0, b.release(root))
+	if after := stateOf(root); after != before {
+		t.Fatalf("it was\n%s\nand is\n%s", before, after)
+	}
+	_, wanted, _ := strings.Cut(call, " ") // the call itself has become restart_syscall
+	if _, got, _ := strings.Cut(must(callOf(root)), " "); got != wanted {
+		t.Errorf("its arguments were %s, and are %s", wanted, got)
+	}
+}
+
 // continueAndKill sends SIGCONT to a tree just as its CRIU is killed, and mends it. inSecond says whether it sends that only while
 // CRIU has the second thread, or only at other times.
 func continueAndKill(t *testing.T, root, n int, inSecond bool) (killed, continued bool) {

@@ -31,28 +31,28 @@ func readCgroupFiles(tree Tree) (all []string, err error) {
 	return all, err
 }
 
-// followCgroups has a restore open those files in this process's cgroups, which the program will share.
+// followCgroups has a restore open those files in the supervisor's cgroups, which the program will share.
 func followCgroups(images Images, files []string) error {
 	if len(files) == 0 {
 		return nil
 	}
 	return editEntries(images.path("files.img"), func(e *fdinfo.FileEntry) (err error) {
 		if slices.Contains(files, e.GetReg().GetName()) {
-			*e.Reg.Name, err = inOwnCgroup(e.Reg.GetName())
+			*e.Reg.Name, err = inSupervisorsCgroup(e.Reg.GetName())
 		}
 		return err
 	})
 }
 
-// inOwnCgroup returns the nearest such file, since a cgroup that lacks a controller has its parent's limit. It returns path if there is none.
-func inOwnCgroup(path string) (string, error) {
-	self, err := procfs.Self()
-	cgroups, unread := self.Cgroups()
+// inSupervisorsCgroup returns the nearest such file, since a cgroup that lacks a controller has its parent's limit. It returns path if there is none.
+func inSupervisorsCgroup(path string) (string, error) {
+	supervisor, err := procfs.NewProc(supervisorPID)
+	cgroups, unread := supervisor.Cgroups()
 	mounts, unlisted := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
 	for _, m := range mounts {
 		for _, c := range cgroups {
 			dir := filepath.Join(m.Mountpoint, strings.TrimPrefix(c.Path, m.Root))
-			if !strings.HasPrefix(path, m.Mountpoint+"/") || !hasProcess(dir, os.Getpid()) {
+			if !strings.HasPrefix(path, m.Mountpoint+"/") || !hasProcess(dir, supervisorPID) {
 				continue
 			}
 			for ; strings.HasPrefix(dir, m.Mountpoint); dir = filepath.Dir(dir) {

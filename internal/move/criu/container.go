@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +28,7 @@ import (
 //
 // It implements [Workload].
 type Container struct {
-	stdio Stdio
+	parent Parent // nil unless the task has a supervisor
 	// id is that of a container which was attached through CNI, and may be runc's alone.
 	id string
 	// note is a file with the ids of the supervisor's children, which outlive it. Their bundles are beside it.
@@ -40,10 +39,6 @@ type Container struct {
 	alone   func() error // says in the freeze whether another has come since
 	known   bool         // a move began in this process, so the members are right
 	cold    bool
-	root    atomic.Int64
-
-	mu    sync.Mutex // for the note and the pipes, while members start at once
-	pipes *[3]*os.File
 }
 
 // description is a task's preface. The first container's fields are at the top, where release 0.4 has them.
@@ -54,13 +49,16 @@ type description struct {
 	Layout json.RawMessage `json:"layout,omitempty"`
 }
 
-// NewContainer returns the containers of a task. id is the one that its namespace was attached for, if any.
-func NewContainer(note, id string, stdio Stdio) *Container {
-	return &Container{stdio: stdio, id: id, note: note}
+// NewContainer returns the containers of a task. id is the one that its namespace was attached for, if any. Without a
+// parent, it can start only those that have an engine.
+func NewContainer(note, id string, parent Parent) *Container {
+	return &Container{parent: parent, id: id, note: note}
 }
 
-// Root returns the id of the first container's first process if that is the supervisor's child, and otherwise zero.
-func (c *Container) Root() int { return int(c.root.Load()) }
+func (c *Container) notePath(name string) string { return c.note + "." + name }
+
+// restoredNote returns the path of a file which says that a restore holds a container that has no engine.
+func (c *Container) restoredNote(m *member) string { return c.notePath("restored-" + m.ID) }
 
 func (c *Container) bundles() string { return c.note + ".d" }
 
@@ -105,7 +103,10 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 		return nil, err
 	}
 	c.found = slices.Clone(c.members)
-	if err := cmp.Or(checkNoStranger(t, c.found), c.checkNamespaces()); err != nil {
+	if err := checkNoStranger(t, c.found); err != nil {
+		return nil, err
+	}
+	if err := c.checkNamespaces(); err != nil {
 		return nil, err
 	}
 	if c.members = slices.DeleteFunc(c.members, func(m *member) bool { return m.noted.Pause }); len(c.members) == 0 {
@@ -151,14 +152,16 @@ func (c *Container) Pause(_ context.Context, t mover.Task, trees []Tree) error {
 	return err
 }
 
-func (c *Container) newBrake(m *member) *brake { return &brake{path: c.note + ".brake-" + m.ID} }
+func (c *Container) newBrake(m *member) *brake { return &brake{path: c.notePath("brake-" + m.ID)} }
 
 // Dump implements Workload.
 func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
 	m := c.member(tree)
 	var checks errgroup.Group
 	checks.Go(func() error { return m.checkLimitsUnchanged(m.root) })
-	if err := cmp.Or(m.dump(tree, images), checks.Wait(), c.alone()); err != nil {
+	undumped := m.dump(tree, images)
+	changed, joined := checks.Wait(), c.alone() // both run beside the dump, and are waited for even if that fails
+	if err := cmp.Or(undumped, changed, joined); err != nil {
 		return d, err
 	}
 	if m.guest {
@@ -173,7 +176,7 @@ func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Imag
 }
 
 // withDumps runs f with a lock on the task's byte of a file. A dump inherits a shared one, since it can outlive its
-// supervisor and then freezes its container again as it ends.
+// mover and then freezes its container again as it ends.
 func (c *Container) withDumps(t mover.Task, kind int16, f func(lock *os.File) error) error {
 	lock, err := os.OpenFile(filepath.Join(filepath.Dir(c.note), "dumping"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -186,7 +189,7 @@ func (c *Container) withDumps(t mover.Task, kind int16, f func(lock *os.File) er
 	return f(lock)
 }
 
-// Adopt implements Workload. The supervisor is in the task's new network namespace.
+// Adopt implements Workload. The mover is in the task's new network namespace.
 func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage) ([]Tree, error) {
 	var d description
 	if err := json.Unmarshal(text, &d); err != nil {
@@ -206,7 +209,7 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 		} else if members != nil {
 			return nil, fmt.Errorf("the target's runtime has made no container %s", b.ID)
 		}
-		if err := m.adopt(b); err != nil {
+		if err := c.adopt(m, b); err != nil {
 			return nil, err
 		} else if err := m.checkCgroupFree(); err != nil {
 			return nil, err
@@ -234,15 +237,40 @@ func (c *Container) Restore(ctx context.Context, _ mover.Task, tree Tree, images
 			return 0, err
 		}
 	}
-	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
-	if m.stopped = m.root != 0; err == nil {
-		err = cmp.Or(hideRestoredStops(m.root, allBut(nil)), restoreDropped(m.root, images))
+	starter := m.standIn
+	if m.record == nil {
+		if starter, err = c.parentPID(); err != nil {
+			return 0, err
+		}
 	}
-	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
+	err = watchRestore(ctx, starter, func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
+	m.stopped = m.root != 0
+	if err != nil {
+		return m.root, err
+	}
+	return m.root, c.finishRestore(m, images)
+}
+
+func (c *Container) finishRestore(m *member, images Images) error {
+	if err := hideRestoredStops(m.root, allBut(nil)); err != nil {
+		return err
+	}
+	if err := restoreDropped(m.root, images); err != nil {
+		return err
+	}
+	if err := m.checkAwaited(); err != nil {
+		return err
+	}
+	if m.record == nil { // or else its stand-in knows
+		if err := os.WriteFile(c.restoredNote(m), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	return m.writeBundle() // which its next move reads
 }
 
 func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err error) {
-	if !c.known && !t.Untouched { // the last supervisor died in a move
+	if !c.known && !t.Untouched { // the last mover died in a move
 		if err := c.recover(ctx, t); err != nil {
 			return nil, err
 		}
@@ -256,6 +284,13 @@ func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err er
 
 // Resume implements Workload.
 func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
+	if err := c.resumeAll(ctx); err != nil {
+		return err
+	}
+	return os.RemoveAll(c.notePath(stoppingNoteName))
+}
+
+func (c *Container) resumeAll(ctx context.Context) error {
 	return c.each(func(m *member) error {
 		if m.due {
 			if err := c.create(m); err != nil {
@@ -268,7 +303,10 @@ func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
 			}
 			m.created = false
 		}
-		return m.resume()
+		if err := m.resume(); err != nil {
+			return err
+		}
+		return os.RemoveAll(c.restoredNote(m))
 	})
 }
 
@@ -276,9 +314,20 @@ func (c *Container) recover(ctx context.Context, t mover.Task) (err error) {
 	if err := c.withDumps(t, unix.F_WRLCK, func(*os.File) error { return nil }); err != nil && !gone(err) {
 		return err
 	}
-	if c.members, err = c.find(ctx, t); err == nil {
+	var stopping []stoppingMember
+	if _, err := readNote(c.notePath(stoppingNoteName), &stopping); err != nil {
+		return err
+	}
+	if stopping != nil {
+		err = c.recoverStop(ctx, stopping)
+	} else if c.members, err = c.find(ctx, t); err == nil {
 		err = c.each(func(m *member) error {
 			m.brake = c.newBrake(m)
+			if _, err := os.Stat(c.restoredNote(m)); err == nil {
+				m.stopped = true
+			} else if !gone(err) {
+				return err
+			}
 			return m.recover(ctx, t.Cold)
 		})
 	}
@@ -291,11 +340,7 @@ func (c *Container) Tidy() error {
 	for _, m := range c.members {
 		m.dismiss()
 	}
-	if c.pipes != nil {
-		closeAll(*c.pipes)
-	}
-	c.pipes = nil
-	return nil
+	return c.orderNote()
 }
 
 // Terminate sends SIGTERM to running containers that another parent started, and waits some time for their end. Whatever
@@ -315,6 +360,6 @@ func (c *Container) Discard(ctx context.Context, t mover.Task) (err error) {
 	if err := errors.Join(err, c.Tidy(), c.each(func(m *member) error { return m.end(ctx) })); err != nil {
 		return err
 	}
-	err = c.each(func(m *member) error { return c.newBrake(m).forget() })
-	return errors.Join(err, os.RemoveAll(c.bundles()), os.RemoveAll(c.note))
+	err = c.each(func(m *member) error { return errors.Join(c.newBrake(m).forget(), os.RemoveAll(c.restoredNote(m))) })
+	return errors.Join(err, os.RemoveAll(c.bundles()), os.RemoveAll(c.note), os.RemoveAll(c.notePath(stoppingNoteName)))
 }

@@ -67,7 +67,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 			must(0, errors.Join(os.WriteFile(bin+"/runc", []byte(script), 0o700), os.WriteFile(bin+"/criu", []byte(agreeableCRIU), 0o700)))
 			t.Setenv("PATH", bin)
 
-			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(filepath.Join(dir, "note"), "", nullStdio{})), `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {}}}`
+			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(filepath.Join(dir, "note"), "", NewLocalParent(nullStdio{}))), `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {}}}`
 			whole := bytes.NewBufferString(preface + "\n")
 			must(0, errors.Join(newSender(whole).close(), newSender(whole).close())) // no carriers, and no rounds
 			if err := container.PrepareRestore(t.Context(), mover.Task{}, whole); (err == nil) != (c.exit == 0) {
@@ -91,7 +91,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 func TestRuncIsNotAskedToSetNetworkSysctls(t *testing.T) {
 	dir := t.TempDir()
 	preface := `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {"sysctl": {"net.core.somaxconn": "9", "net/ipv4/tcp_sack": "0", "kernel.msgmax": "9"}}}}`
-	must(NewContainer(dir+"/note", "", nullStdio{}).Adopt(t.Context(), mover.Task{}, []byte(preface)))
+	must(NewContainer(dir+"/note", "", NewLocalParent(nullStdio{})).Adopt(t.Context(), mover.Task{}, []byte(preface)))
 	if config := string(must(os.ReadFile(filepath.Join(dir, "note.d/0/config.json")))); !strings.Contains(config, `"sysctl":{"kernel.msgmax":"9"}`) {
 		t.Error("runc is given", config)
 	}

@@ -1,4 +1,4 @@
-// Package criu checkpoints and restores the processes of one task with CRIU. It runs in the task's supervisor.
+// Package criu checkpoints and restores the processes of one task with CRIU. It runs in a mover, which is no process of the task's.
 //
 // Both kinds of workload keep to the same recipe. CRIU runs inside the task's network namespace, so it has none to
 // dump. It locks no traffic and skips connections that have not been accepted, since the agents hold and carry those.

@@ -61,7 +61,8 @@ func straysBeside(task []int, hasProc bool) (strays []int, err error) {
 				pid, mounts = threads[1], mountsOf(threads[1])
 			}
 		}
-		if mounts != "" && (hasProc || ours[mounts]) && pid != os.Getpid() && !slices.Contains(task, pid) {
+		isPerchs := pid == os.Getpid() || hasProc && pid == supervisorPID
+		if mounts != "" && (hasProc || ours[mounts]) && !isPerchs && !slices.Contains(task, pid) {
 			strays = append(strays, pid)
 		}
 	}

@@ -59,7 +59,8 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 		err = p.sendRules(t, out)
 	}
 	stamp.At("source: checked")
-	return cmp.Or(err, f.jobs.Wait())
+	unsent := f.jobs.Wait() // even after a failure, since the jobs use the stopped task
+	return cmp.Or(err, unsent)
 }
 
 // dump returns once CRIU has let go of a tree. It leaves jobs to send the images, with what they omit.
@@ -75,11 +76,13 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	var unlisted error
 	images.held = func() (err error) {
 		restarts, err = tree.brake.seized(*tree)
-		if err = cmp.Or(err, hold()); err == nil {
-			f.sendConnections(*tree, h.connections)
-			early.Go(func() { modes, unlisted = readMappingModes(*tree) }) // beside the dump
+		unheld := hold() // which CRIU must wait for even if it is to give up
+		if err := cmp.Or(err, unheld); err != nil {
+			return err
 		}
-		return err
+		f.sendConnections(*tree, h.connections)
+		early.Go(func() { modes, unlisted = readMappingModes(*tree) }) // beside the dump
+		return nil
 	}
 	var dumped Dumped
 	var undumped error
@@ -89,7 +92,8 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	early.Wait()
 	close(h.dumped)
 	stamp.At("source: dumped")
-	if err := cmp.Or(undumped, unsent, h.reconnect(), unlisted); err != nil {
+	unconnected := h.reconnect() // which a task that runs on needs most
+	if err := cmp.Or(undumped, unsent, unconnected, unlisted); err != nil {
 		return err
 	}
 	readSleeps := func() (err error) {
@@ -105,7 +109,13 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	found.Services, found.Ghosts, found.Rings = h.services, ghosts, f.memory[i].rings
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
-		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images), f.memory[i].correct(images)); err != nil {
+		if err := tree.brake.hide(*tree, images); err != nil {
+			return err
+		}
+		if err := completeAlarms(*tree, images); err != nil {
+			return err
+		}
+		if err := f.memory[i].correct(images); err != nil {
 			return err
 		}
 		if err := modes.putIn(images); err != nil {
@@ -151,7 +161,9 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 	tree, images, memory := &f.trees[i], f.pages[i].images, f.memory[i]
 	defer f.jobs.Go(func() error {
 		defer stamp.At("source: memory sent")
-		return cmp.Or(memory.attend(h.dumped), memory.jobs.Wait())
+		unattended := memory.attend(h.dumped)
+		unsent := memory.jobs.Wait()
+		return cmp.Or(unattended, unsent)
 	})
 	if err := atOnce(f.holdLoopback, func() error {
 		defer stamp.At("source: memory hidden")
@@ -165,7 +177,14 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 		stamp.At("source: descriptors listed")
 		if h.connections, err = takeConnections(*tree, images, &memory.screen); err != nil {
 			return err
-		} else if err := cmp.Or(f.check(f.task, []Tree{*tree}, held), tree.brake.noteTerminals(*tree), tree.brake.noteSockets(*tree)); err != nil {
+		}
+		if err := f.check(f.task, []Tree{*tree}, held); err != nil {
+			return err
+		}
+		if err := tree.brake.noteTerminals(*tree); err != nil {
+			return err
+		}
+		if err := tree.brake.noteSockets(*tree); err != nil {
 			return err
 		}
 		return h.empty(*tree)

@@ -18,7 +18,7 @@ import (
 )
 
 // runc takes 25 ms to make its request to CRIU, and 10 more to end. So it starts before the freeze, and its criu is a
-// shim. The supervisor takes runc's socket from that, and has it start the real CRIU on a line of the supervisor's own.
+// shim. The mover takes runc's socket from that, and has it start the real CRIU on a line of the mover's own.
 // The shim is a shell, since runc puts it under the container's limits. SIGUSR1 ends it while CRIU runs on.
 // It waits in a subshell, because runc meanwhile notes the shim's input and output as the container's.
 const shim = `#!/bin/sh
@@ -78,7 +78,8 @@ func intercept(ctx context.Context, run func(line *os.File) error) (*interceptio
 		}
 	}
 	if err != nil {
-		return nil, cmp.Or(i.end(), err)
+		complaint := i.end() // of runc, which says why it has made no request
+		return nil, cmp.Or(complaint, err)
 	}
 	return i, nil
 }
@@ -114,10 +115,14 @@ func (i *interception) listen() (err error) {
 	}
 	i.socket, i.request = os.NewFile(uintptr(fd), "runc"), new(rpc.CriuReq)
 	s, err := readStatus(pid)
-	if i.runc.close(); err == nil {
-		i.runc, err = openPidfd(s.parent)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(err, receive(i.socket, i.request))
+	i.runc.close()
+	if i.runc, err = openPidfd(s.parent); err != nil {
+		return err
+	}
+	return receive(i.socket, i.request)
 }
 
 // startCRIU has the shim start it, with all that runc has given the shim.
@@ -160,7 +165,10 @@ func (i *interception) passOn() error {
 		return err
 	}
 	var answer rpc.CriuResp
-	if err := cmp.Or(send(criu.socket, i.request), receive(criu.socket, &answer)); err != nil {
+	if err = send(criu.socket, i.request); err == nil {
+		err = receive(criu.socket, &answer)
+	}
+	if err != nil {
 		criu.end()
 		return err
 	}
@@ -175,15 +183,23 @@ func notice(name string, root int32) *rpc.CriuResp {
 
 // notify gives runc one of CRIU's notices, and waits until it has acted on it.
 func (i *interception) notify(name string, root int32) error {
-	return cmp.Or(send(i.socket, notice(name, root)), receive(i.socket, new(rpc.CriuReq)))
+	if err := send(i.socket, notice(name, root)); err != nil {
+		return err
+	}
+	return receive(i.socket, new(rpc.CriuReq))
 }
 
 // succeed tells runc that CRIU has done as it asked. root is the first process of a restore.
-func (i *interception) succeed(root int32) (err error) {
+func (i *interception) succeed(root int32) error {
 	if root != 0 {
-		err = send(i.socket, notice("post-restore", root))
+		if err := send(i.socket, notice("post-restore", root)); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(err, send(i.socket, &rpc.CriuResp{Type: i.request.Type, Success: new(true)}), i.shim.signal(unix.SIGUSR1))
+	if err := send(i.socket, &rpc.CriuResp{Type: i.request.Type, Success: new(true)}); err != nil {
+		return err
+	}
+	return i.shim.signal(unix.SIGUSR1)
 }
 
 // silence kills a runc that would otherwise complain in its container's output. It leaves the cgroups empty.

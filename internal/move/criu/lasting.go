@@ -113,14 +113,14 @@ func checkNoneDetached(program Tree) error {
 	if program.Container {
 		return nil
 	}
-	own, err := unix.Getsid(0)
+	supervisors, err := unix.Getsid(supervisorPID)
 	if err != nil {
 		return os.NewSyscallError("getsid", err)
 	}
-	return eachProcess(os.Getpid(), func(pid int, s status) error {
-		if session, err := unix.Getsid(pid); err != nil || session == own { // it has gone, or it is CRIU
+	return eachProcess(supervisorPID, func(pid int, s status) error {
+		if session, err := unix.Getsid(pid); err != nil || session == supervisors { // it has gone, or it is CRIU
 			return nil
-		} else if s.parent == os.Getpid() && pid != program.Root {
+		} else if s.parent == supervisorPID && pid != program.Root && pid != os.Getpid() {
 			return detached(s.name)
 		}
 		return nil

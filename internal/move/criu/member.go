@@ -81,7 +81,13 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one", EvenCold: true}
 	}
 	m.Config.Root.Path = state.Rootfs
-	return cmp.Or(runc.CheckMounts(m.Config), m.findLinks(m.root), m.updateLimits(m.root, state.ID))
+	if err := runc.CheckMounts(m.Config); err != nil {
+		return err
+	}
+	if err := m.findLinks(m.root); err != nil {
+		return err
+	}
+	return m.updateLimits(m.root, state.ID)
 }
 
 func (m *member) checkNoTerminal() error {
@@ -105,7 +111,13 @@ func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, loc
 		}
 	}
 	options, err := m.dumpOptions(ctx, t, images)
-	if err := cmp.Or(err, images.readJSON(stdioName, &m.Stdio), m.writeDumpSettings(images)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := images.readJSON(stdioName, &m.Stdio); err != nil {
+		return err
+	}
+	if err := m.writeDumpSettings(images); err != nil {
 		return err
 	}
 	if m.freezer, err = newFreezer(options.GetFreezeCgroup()); err != nil {
@@ -150,7 +162,8 @@ func (m *member) dumpOptions(ctx context.Context, t mover.Task, images Images) (
 		return nil, err
 	}
 	untold := call.succeed(0)
-	return call.request.GetOpts(), cmp.Or(call.end(), untold)
+	complaint := call.end() // of runc, which says why it could not be told
+	return call.request.GetOpts(), cmp.Or(complaint, untold)
 }
 
 func imageFlags(images, work string) []string {
@@ -169,8 +182,14 @@ func (m *member) writeDumpSettings(images Images) error {
 		return err
 	}
 	yard, err := cgroups.YardSetting(filepath.Join(images.WorkDir(), "cgroups"))
-	watched, unwatched := watchedSettings(Tree{Root: m.root, Container: true}, m.Config.Root.Path)
-	return cmp.Or(err, unwatched, extendSettings(images, images.WorkDir(), yard+watched))
+	if err != nil {
+		return err
+	}
+	watched, err := watchedSettings(Tree{Root: m.root, Container: true}, m.Config.Root.Path)
+	if err != nil {
+		return err
+	}
+	return extendSettings(images, images.WorkDir(), yard+watched)
 }
 
 func (m *member) pause(tree *Tree) error {
@@ -187,17 +206,25 @@ func (m *member) dump(tree Tree, images Images) error {
 	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, m.Tmpfs, images) })
 	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
 	names := otherNames{}
-	if err := m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
+	if err := m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) error {
 		switch n.GetScript() {
 		case heldNotice:
 			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
-			reply.Opts.External, err = tmpfs()
-			err = cmp.Or(images.held(), err, names.tell(tree, reply))
+			external, untaken := tmpfs()
+			reply.Opts.External = external
+			unheld := images.held()
+			if err := cmp.Or(unheld, untaken); err != nil {
+				return err
+			}
+			return names.tell(tree, reply)
 		case dumpedNotice:
 			m.paused = true
-			err = cmp.Or(m.freezer.freeze(), m.checkOneTree(tree))
+			if err := m.freezer.freeze(); err != nil {
+				return err
+			}
+			return m.checkOneTree(tree)
 		}
-		return err
+		return nil
 	}); err != nil {
 		return err
 	}
@@ -213,7 +240,7 @@ func extendSettings(images Images, work, more string) error {
 	return os.WriteFile(images.Config(), fmt.Appendf(settings, "work-dir %q\n%s", work, more), 0o600)
 }
 
-// recover finds out what a dead supervisor has left the container to need.
+// recover finds out what a dead mover has left the container to need.
 func (m *member) recover(ctx context.Context, cold bool) error {
 	if m.record != nil && m.record.Waiting() {
 		m.root, m.standIn = m.record.Root(), m.record.StandIn()
@@ -235,7 +262,7 @@ func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
 		return nil, nil
 	}
 	switch m.criu.end(); {
-	case m.paused && m.freezer == freezer{}: // by the last supervisor
+	case m.paused && m.freezer == freezer{}: // by the last mover
 		err = m.runtime.Client().Resume(ctx, m.ID)
 	case m.paused:
 		err = m.freezer.thaw()
@@ -249,7 +276,7 @@ func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
 
 func (m *member) resume() (err error) {
 	if m.stopped {
-		err = cmp.Or(unix.Kill(m.root, 0), continueTree(m.root, allBut(nil)))
+		err = continueRestored(m.root, nil)
 	} else if m.brake != nil {
 		err = m.brake.release(m.root)
 	}

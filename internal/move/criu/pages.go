@@ -19,7 +19,7 @@ import (
 )
 
 // A task's memory never rests at the source. CRIU writes it to images that it numbers from one, and each of those is a
-// link to a pipe of the supervisor's. Unlike a named pipe, that cannot hang a dump which has outlived its supervisor.
+// link to a pipe of the mover's. Unlike a named pipe, that cannot hang a dump which has outlived its mover.
 const (
 	// pipesAhead are kept ready past the last image that has begun. One that CRIU reaches first is an ordinary file.
 	pipesAhead   = 32
@@ -32,7 +32,7 @@ type pagePipes struct {
 	jobs   errgroup.Group
 
 	mu    sync.Mutex
-	ends  [][2]*os.File // of image i+1. The supervisor's own writer keeps the pipe from ending before CRIU has opened it.
+	ends  [][2]*os.File // of image i+1. The mover's own writer keeps the pipe from ending before CRIU has opened it.
 	send  func(name string, write func(io.Writer) error) error
 	ended bool
 }
@@ -50,7 +50,7 @@ func (p *pagePipes) grow(count int) error {
 		if p.send != nil {
 			p.follow(len(p.ends))
 		}
-		// The link names a thread too, so that it leads nowhere even if another process is given the supervisor's id.
+		// The link names a thread too, so that it leads nowhere even if another process is given the mover's id.
 		link := fmt.Sprintf("/proc/%d/task/%d/fd/%d", os.Getpid(), lastingThread(), w.Fd())
 		if err := os.Symlink(link, p.images.path(pagesName(len(p.ends)))); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err

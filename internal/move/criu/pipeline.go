@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,8 +63,7 @@ type Pipeline struct {
 	pages     []*pagePipes     // of each tree, at the source
 	memory    []*departure     // likewise
 	stages    []*precopy.Stage // of each tree, at the target
-	sleeps    []sleep          // that Resume is to carry on at the target
-	stops     [][]waitingStop  // likewise, for each tree
+	owed      resumeNote       // at the target
 	source    sourceClock
 	perfEvent *os.File
 }
@@ -79,10 +77,7 @@ func NewPipeline(dir string, w Workload, carriers ...Carrier) *Pipeline {
 // Workload returns what the pipeline moves.
 func (p *Pipeline) Workload() Workload { return p.workload }
 
-// Root is the workload's.
-func (p *Pipeline) Root() int { return p.workload.Root() }
-
-// inNetwork runs f in the task's network namespace, where a program's supervisor is already.
+// inNetwork runs f in the task's network namespace, where a program's mover is already.
 func (p *Pipeline) inNetwork(t mover.Task, f func() error) error {
 	if p.inside {
 		return f()
@@ -96,14 +91,18 @@ func (p *Pipeline) images(tree Tree) Images {
 
 // clearImages gives each tree an empty place for its images, with more of CRIU's settings.
 func (p *Pipeline) clearImages(settings string) error {
-	err := p.dir.clear()
+	if err := p.dir.clear(); err != nil {
+		return err
+	}
 	for _, tree := range p.trees {
-		err = cmp.Or(err, checkName(tree.Name))
-		if err == nil {
-			err = p.images(tree).create(settings)
+		if err := checkName(tree.Name); err != nil {
+			return err
+		}
+		if err := p.images(tree).create(settings); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // PrepareCheckpoint implements mover.Mover.
@@ -112,7 +111,10 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 		return err
 	}
 	if p.cold = t.Cold; !p.cold {
-		if err := cmp.Or(p.check(t, p.trees, running), p.prepareDump()); err != nil {
+		if err := p.check(t, p.trees, running); err != nil {
+			return err
+		}
+		if err := p.prepareDump(); err != nil {
 			return err
 		}
 		for i := range p.trees {
@@ -231,13 +233,6 @@ func (p *Pipeline) Checkpoint(ctx context.Context, t mover.Task, state io.Writer
 		return err
 	}
 	return out.close()
-}
-
-func sleepsIn(found []omitted) (all []sleep) {
-	for _, o := range found {
-		all = append(all, o.Sleeps...)
-	}
-	return all
 }
 
 // PrepareRestore implements mover.Mover.
@@ -361,9 +356,8 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 		}
 	}
 	stamp.At("target: completed")
-	p.sleeps = sleepsIn(found)
-	for _, o := range found {
-		p.stops = append(p.stops, o.Stops)
+	if err := p.noteResume(found); err != nil {
+		return err
 	}
 	return p.releaseLoopback(t)
 }
@@ -373,7 +367,10 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 	images := p.images(*tree)
 	connections := sync.OnceValues(func() (map[int][]reopening, error) { return readConnections(images) })
 	go func() { _, _ = connections() }()
-	if err := cmp.Or(followCgroups(images, found.CgroupFiles), freeTerminals(found.Terminals)); err != nil {
+	if err := followCgroups(images, found.CgroupFiles); err != nil {
+		return err
+	}
+	if err := freeTerminals(found.Terminals); err != nil {
 		return err
 	}
 	if err := found.during(func() error {
@@ -401,8 +398,11 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 // Resume implements mover.Mover.
 func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	stamp.At("resume")
-	if p.trees == nil && !t.Untouched { // the last supervisor died in a checkpoint
+	if p.trees == nil && !t.Untouched { // the last mover died in a move
 		p.loopback = true
+		if err := p.takeOverResume(); err != nil {
+			return err
+		}
 	}
 	if err := p.releaseLoopback(t); err != nil {
 		return err
@@ -414,16 +414,20 @@ func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	if err != nil {
 		return err
 	}
-	sleeps, p.sleeps = append(sleeps, p.sleeps...), nil
-	resumeSleeps(sleeps)
+	stamp.At("resume: mended")
+	p.oweSleeps(sleeps)
+	resumeSleeps(p.owed.sleeps())
+	p.owed.Sleeps = nil
+	stamp.At("resume: sleeping")
 	if err := p.workload.Resume(ctx, t); err != nil {
 		return err
 	}
-	for i, stops := range p.stops {
-		repeatStops(p.trees[i].Root, stops)
+	stamp.At("resume: continued")
+	for root, stops := range p.owed.Stops {
+		repeatStops(root, stops)
 	}
-	p.stops = nil
-	return nil
+	p.owed = resumeNote{}
+	return os.RemoveAll(p.workload.notePath(resumeNoteName))
 }
 
 func (p *Pipeline) releaseLoopback(t mover.Task) error {
@@ -455,7 +459,7 @@ func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 		return err
 	}
 	p.closePages()
-	err := errors.Join(p.releaseLoopback(t), p.paths.undo())
+	err := errors.Join(p.releaseLoopback(t), p.paths.undo(), os.RemoveAll(p.workload.notePath(resumeNoteName)))
 	for _, c := range p.carriers {
 		err = errors.Join(err, c.Discard(t.Fate))
 	}

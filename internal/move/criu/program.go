@@ -2,22 +2,18 @@ package criu
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"golang.org/x/sys/unix"
-	"golang.org/x/term"
 
 	"perch.example/perch/mover"
 )
@@ -27,22 +23,26 @@ const (
 	lastPID = "/proc/sys/kernel/ns_last_pid"
 	// maxPID does too, since Linux 6.14.
 	maxPID = "/proc/sys/kernel/pid_max"
-	// reservedPIDs are left to the supervisor's threads and to CRIU. The kernel does not return to them when it wraps.
+	// reservedPIDs are left to the threads of the supervisor and the mover, and to CRIU. The kernel does not return to
+	// them when it wraps.
 	reservedPIDs = 300
+	// supervisorPID is that of a program's parent.
+	supervisorPID = 1
 )
 
-// A Program is a tree of processes under a supervisor that is process 1 of the task's own PID namespace. CRIU runs
-// in there too. So the checkpoint holds no namespace and nothing of Perch, and its process ids are free at any target.
+// A Program is a tree of processes under a supervisor that is process 1 of the task's own PID namespace. Its mover and
+// CRIU run in all the supervisor's namespaces too. So the checkpoint holds no namespace and nothing of Perch, and its
+// process ids are free at any target. Only the CRIU that restores it has the supervisor's cgroups and limits.
 //
 // It implements [Workload]. The supervisor collects every process that ends.
 type Program struct {
 	// Own returns a test for the paths that move with it. If it is nil, the target shares them all.
 	Own func() (func(path string) bool, error)
 
-	stdio   Stdio
-	keyring int
-	root    atomic.Int64
-	pipes   [3]string // CRIU's names for the program's input and output
+	parent Parent
+	given  Parentage
+	notes  string // a directory that outlasts the mover, and ends with the supervisor
+	known  bool   // a move began in this process, so it has no other's to take over
 
 	criu *worker // started ahead of its step, or nil
 
@@ -50,6 +50,9 @@ type Program struct {
 	held    bool  // by a restore
 	stopped []int // the processes that were so before that, and stay so
 }
+
+// stoppedNoteName names the note that has a Program's stopped, for as long as a restore holds it.
+const stoppedNoteName = "stopped"
 
 // programNoteName is the file among the images that holds a programNote.
 const programNoteName = "program.json"
@@ -68,65 +71,20 @@ type programDescription struct {
 	InputMode uint32 `json:"input_mode,omitempty"`
 }
 
-// NewProgram returns a program that is yet to be started or restored.
-func NewProgram(stdio Stdio) *Program { return &Program{stdio: stdio} }
+// NewProgram returns the program that a parent has started, or is to have restored. It keeps its notes in a directory.
+func NewProgram(parent Parent, notes string) *Program {
+	p := &Program{parent: parent, notes: notes}
+	p.brake.path = p.notePath("brake")
+	return p
+}
 
 // sharesNamespaces marks a program, and any workload that embeds one.
 func (*Program) sharesNamespaces() {}
 
+func (p *Program) notePath(name string) string { return filepath.Join(p.notes, name) }
+
 // Root returns the id of the process whose end is the program's, or zero if there is none yet.
-func (p *Program) Root() int { return int(p.root.Load()) }
-
-// Start runs a command as the program, in a session of its own. The caller has locked its thread.
-func (p *Program) Start(cmd *exec.Cmd) error { return p.start(cmd, false) }
-
-// StartHeld is Start, but leaves the program stopped before its first instruction, until Resume.
-func (p *Program) StartHeld(cmd *exec.Cmd) error {
-	if err := p.start(cmd, true); err != nil {
-		return err
-	}
-	p.held, p.stopped = true, nil
-	// A traced process stops at its exec. The signal then keeps it stopped once it is let go.
-	err := unix.Waitid(unix.P_PID, p.Root(), nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
-	if err := cmp.Or(err, unix.Kill(p.Root(), unix.SIGSTOP)); err != nil {
-		return fmt.Errorf("hold the new process: %w", err)
-	}
-	return os.NewSyscallError("ptrace", unix.PtraceDetach(p.Root()))
-}
-
-func (p *Program) start(cmd *exec.Cmd, traced bool) error {
-	files, err := p.openPipes()
-	if err != nil {
-		return err
-	}
-	defer closeAll(files)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Ptrace: traced}
-	if p.keyring, err = joinKeyring(); err != nil {
-		return err
-	}
-	// Programs that share a machine's files name them after their ids, so each namespace begins at another.
-	limit, err := readNumber(maxPID)
-	if err != nil {
-		return err
-	}
-	if err := setLastPID(reservedPIDs + rand.N(limit-reservedPIDs)); err != nil {
-		return err
-	}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	p.root.Store(int64(cmd.Process.Pid))
-	return cmd.Process.Release()
-}
-
-func (p *Program) openPipes() ([3]*os.File, error) {
-	files, err := p.stdio.Pipes()
-	for i := 0; i < len(files) && err == nil; i++ {
-		p.pipes[i], err = nameOf("/proc/self/fd/" + strconv.Itoa(int(files[i].Fd())))
-	}
-	return files, err
-}
+func (p *Program) Root() int { return p.given.Root }
 
 func readNumber(path string) (int, error) {
 	text, err := os.ReadFile(path)
@@ -158,13 +116,6 @@ func programOptions(images Images) *rpc.CriuOpts {
 	}
 }
 
-// startCRIU has a process ready for the next dump or restore.
-func (p *Program) startCRIU(inherited []*os.File) (err error) {
-	p.endCRIU()
-	p.criu, err = startWorker(inherited)
-	return err
-}
-
 // endCRIU waits until no CRIU process is left.
 func (p *Program) endCRIU() {
 	p.criu.end()
@@ -172,36 +123,38 @@ func (p *Program) endCRIU() {
 }
 
 // Trees implements Workload.
-func (p *Program) Trees(context.Context, mover.Task) ([]Tree, error) {
-	return []Tree{{Root: p.Root(), keyring: p.keyring, input: p.input(), own: p.Own, socketPath: func(f socketFile) string { return f.Path }}}, nil
+func (p *Program) Trees(context.Context, mover.Task) (_ []Tree, err error) {
+	if p.given, err = p.parent.Parentage(); err != nil {
+		return nil, err
+	}
+	return []Tree{{Root: p.Root(), keyring: p.given.Keyring, input: p.input(), own: p.Own, socketPath: func(f socketFile) string { return f.Path }}}, nil
 }
 
 func (p *Program) input() string {
-	if term.IsTerminal(unix.Stdin) { // whoever typed it sees that the program has left
+	if p.given.TypedInput { // whoever typed it sees that the program has left
 		return ""
 	}
-	return p.pipes[0]
+	return p.given.Pipes[0]
 }
 
 // Describe implements Workload.
 func (p *Program) Describe(context.Context, mover.Task) (any, error) {
-	var input unix.Stat_t
-	if strings.HasPrefix(p.pipes[0], namedPipe) { // which is the supervisor's input too
-		if err := unix.Fstat(unix.Stdin, &input); err != nil {
-			return nil, os.NewSyscallError("fstat", err)
-		}
-	}
-	return programDescription{InputMode: input.Mode}, nil
+	p.known = true
+	return programDescription{InputMode: p.given.InputMode}, nil
 }
 
 // ReadyDump implements Workload.
-func (p *Program) ReadyDump(ctx context.Context, _ mover.Task, _ Tree, images Images) error {
+func (p *Program) ReadyDump(ctx context.Context, _ mover.Task, _ Tree, images Images) (err error) {
 	options := programOptions(images)
 	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
-	if strings.HasPrefix(p.pipes[0], namedPipe) { // or the restore would open it by its path
-		options.External = p.pipes[:1]
+	if strings.HasPrefix(p.given.Pipes[0], namedPipe) { // or the restore would open it by its path
+		options.External = []string{p.given.Pipes[0]}
 	}
-	if err := cmp.Or(extendSettings(images, images.WorkDir(), ""), p.startCRIU(nil)); err != nil {
+	if err := extendSettings(images, images.WorkDir(), ""); err != nil {
+		return err
+	}
+	p.endCRIU()
+	if p.criu, err = startWorker(nil); err != nil {
 		return err
 	}
 	return p.criu.beginDump(ctx, options)
@@ -221,7 +174,10 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, tree Tree, images Images
 	if err := p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) error {
 		switch n.GetScript() {
 		case heldNotice:
-			return cmp.Or(images.held(), names.tell(tree, reply))
+			if err := images.held(); err != nil {
+				return err
+			}
+			return names.tell(tree, reply)
 		case dumpedNotice:
 			return checkAllHeld()
 		}
@@ -232,7 +188,7 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, tree Tree, images Images
 		return d, err
 	}
 	d.Input = p.input()
-	note := programNote{Root: p.Root(), Pipes: p.pipes}
+	note := programNote{Root: p.Root(), Pipes: p.given.Pipes}
 	for _, process := range tree.still {
 		if process.stopped {
 			note.Stopped = append(note.Stopped, process.pid)
@@ -256,7 +212,7 @@ func checkAllHeld() error {
 	tracer, free := 0, map[int]string{}
 	for _, e := range entries {
 		pid, err := strconv.Atoi(e.Name())
-		if err != nil || pid == 1 {
+		if err != nil || pid == supervisorPID || pid == os.Getpid() {
 			continue
 		}
 		s, err := readStatus(pid)
@@ -283,23 +239,13 @@ func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 	if err := json.Unmarshal(description, &d); err != nil {
 		return nil, fmt.Errorf("read the program's description: %w", err)
 	}
-	files, err := p.openPipes()
+	p.known = true
+	p.endCRIU()
+	restorer, err := startRestorer(p.parent, d.InputMode)
 	if err != nil {
 		return nil, err
 	}
-	defer closeAll(files)
-	if d.InputMode != 0 {
-		if err := unix.Fchmod(int(files[0].Fd()), d.InputMode&^unix.S_IFMT); err != nil {
-			return nil, os.NewSyscallError("fchmod", err)
-		}
-	}
-	// The thread that starts CRIU becomes the program's parent.
-	if err := onLastingThread(func() (err error) {
-		p.keyring, err = joinKeyring()
-		return cmp.Or(err, p.startCRIU(files[:]))
-	}); err != nil {
-		return nil, err
-	}
+	p.criu = restorer
 	return p.Trees(ctx, t)
 }
 
@@ -330,7 +276,7 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	for i, name := range note.Pipes {
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
-	if err := watchRestore(ctx, os.Getpid(), func() int { return 0 }, func() error {
+	if err := watchRestore(ctx, supervisorPID, func() int { return 0 }, func() error {
 		if err := p.criu.begin(rpc.CriuReqType_RESTORE, options); err != nil {
 			return err
 		}
@@ -343,33 +289,74 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	}); err != nil {
 		return 0, err
 	}
-	p.root.Store(int64(note.Root))
-	p.held, p.stopped = true, note.Stopped
-	if images.early.Wait(); !sibling {
+	p.given.Root, p.held, p.stopped = note.Root, true, note.Stopped
+	images.early.Wait()
+	if unadopted != nil {
+		return 0, unadopted
+	}
+	if !sibling {
 		p.endCRIU() // which leaves the program to the supervisor
 	}
-	return note.Root, cmp.Or(unadopted, hideRestoredStops(note.Root, allBut(p.stopped)), setLastPID(max(note.LastPID, reservedPIDs)))
+	if err := hideRestoredStops(note.Root, allBut(p.stopped)); err != nil {
+		return 0, err
+	}
+	if err := setLastPID(max(note.LastPID, reservedPIDs)); err != nil {
+		return 0, err
+	}
+	if err := writeNote(p.notePath(stoppedNoteName), p.stopped); err != nil {
+		return 0, err
+	}
+	return note.Root, p.parent.SetRoot(note.Root)
 }
 
-func (p *Program) mend(ctx context.Context, _ mover.Task) ([]sleep, error) {
+func (p *Program) mend(ctx context.Context, t mover.Task) ([]sleep, error) {
+	if !p.known && !t.Untouched { // the last mover died in a move
+		if err := p.recover(); err != nil {
+			return nil, err
+		}
+	}
 	if p.brake.notes != nil {
 		p.endCRIU()
 	}
 	return p.brake.mend(ctx, p.Root()), nil
 }
 
+// recover finds out what a dead mover has left the program to need. The supervisor has seen that mover's CRIU end.
+func (p *Program) recover() (err error) {
+	if p.given, err = p.parent.Parentage(); err != nil {
+		return err
+	}
+	if err := removeCovers(); err != nil {
+		return err
+	}
+	if p.held, err = readNote(p.notePath(stoppedNoteName), &p.stopped); err != nil {
+		return err
+	}
+	if err := p.brake.load(); err != nil {
+		return err
+	}
+	p.known = true
+	return nil
+}
+
 // Resume implements Workload.
 func (p *Program) Resume(context.Context, mover.Task) error {
-	if p.Root() == 0 {
-		return errors.New("no program has been restored")
+	if !p.held {
+		return p.brake.release(p.Root())
 	}
-	if p.held {
-		if err := cmp.Or(unix.Kill(p.Root(), 0), continueTree(p.Root(), allBut(p.stopped))); err != nil {
-			return fmt.Errorf("continue the program: %w", err)
-		}
-		p.held = false
+	if err := continueRestored(p.Root(), p.stopped); err != nil {
+		return fmt.Errorf("continue the program: %w", err)
 	}
-	return p.brake.release(p.Root())
+	p.held = false
+	return os.RemoveAll(p.notePath(stoppedNoteName))
+}
+
+// continueRestored continues all but some processes of a restored tree. It fails if the tree has ended.
+func continueRestored(root int, stopped []int) error {
+	if err := unix.Kill(root, 0); err != nil {
+		return os.NewSyscallError("kill", err)
+	}
+	return continueTree(root, allBut(stopped))
 }
 
 // Tidy implements Workload.
@@ -378,7 +365,7 @@ func (p *Program) Tidy() error {
 	return nil
 }
 
-// Discard implements Workload.
+// Discard implements Workload. It spares only the supervisor and the caller.
 func (p *Program) Discard(context.Context, mover.Task) error {
 	if err := unix.Kill(-1, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
 		return err

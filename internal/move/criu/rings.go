@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -38,7 +40,7 @@ type ring struct {
 type ringArea struct {
 	precopy.Span
 	Offset uint64
-	Data   []byte
+	Data   []byte // which ends with the ring
 }
 
 var errRing = mover.Obstacle{
@@ -184,7 +186,7 @@ func (r *ring) readAreas(d descriptor) error {
 				return cmp.Or(err, error(unix.EBADF))
 			}
 			return withRingMemory(fd, a.Offset, a.Size(), func(memory []byte) error {
-				a.Data = bytes.Clone(memory)
+				a.Data = readBacked(memory)
 				return nil
 			})
 		}); err != nil {
@@ -195,6 +197,17 @@ func (r *ring) readAreas(d descriptor) error {
 		r.Areas = append(r.Areas, a)
 	}
 	return nil
+}
+
+// readBacked copies a mapping as far as it has pages. Linux lets one be longer than its ring, and answers a read of the rest
+// with SIGBUS.
+func readBacked(memory []byte) (data []byte) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }() // only that fault can panic here
+	for page := range slices.Chunk(memory, os.Getpagesize()) {
+		data = append(data, bytes.Clone(page)...)
+	}
+	return data
 }
 
 func (a ringArea) hasOtherRequests() bool {

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,7 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A screen shows a dump other files in the place of some of /proc. CRIU shares this process's mounts.
+// A screen shows a dump other files in the place of some of /proc. CRIU shares this process's mounts. So does a program,
+// and coveredPath must match every cover, for the next mover to remove.
 type screen struct {
 	mu     sync.Mutex
 	covers []string
@@ -19,7 +19,7 @@ type screen struct {
 }
 
 // A halt stops CRIU as it opens a process's timers, which is after it has listed its areas and descriptors, and before it
-// has touched it. It is a lease on a copy. That ends with the supervisor, where a gate would leave CRIU holding the task for ever.
+// has touched it. It is a lease on a copy. That ends with the mover, where a gate would leave CRIU holding the task for ever.
 type halt struct {
 	lease   *os.File
 	actions []func() error
@@ -62,9 +62,13 @@ func (s *screen) atHalt(pid int, images Images, action func() error) error {
 		s.halts = map[int]*halt{}
 	}
 	s.halts[pid] = &halt{lease, []func() error{action}}
-	_, signalling := unix.FcntlInt(lease.Fd(), unix.F_SETOWN, 0)
-	_, err = lease.Write(timers)
-	return cmp.Or(signalling, err, s.coverLocked(pid, "timers", lease.Name()))
+	if _, err := unix.FcntlInt(lease.Fd(), unix.F_SETOWN, 0); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	if _, err := lease.Write(timers); err != nil {
+		return err
+	}
+	return s.coverLocked(pid, "timers", lease.Name())
 }
 
 // attend follows every atHalt. It lets CRIU past each as it gets there, until the dump has ended.
@@ -80,7 +84,7 @@ func (s *screen) attend(dumped <-chan struct{}) (err error) {
 					continue
 				}
 				for _, action := range h.actions {
-					err = cmp.Or(err, action())
+					err = errors.Join(err, action()) // each undoes or covers something of its own
 				}
 			}
 			_ = h.lease.Close()

@@ -15,8 +15,10 @@ type sleep struct {
 	Stack, Next uint64
 	// End is zero if the call has no timeout, or an absolute one, and so need only be made again.
 	End instant
+	// Timeout is the argument that gives the call its timeout, which carrying it on changes for a moment. Release 0.6 sends none.
+	Timeout *uint64 `json:",omitempty"`
 
-	tid int // Thread, in the supervisor's PID namespace
+	tid int // Thread, in the mover's PID namespace
 }
 
 // repeatEndlessWaits is for a tree that is to go on from its stop without a dump.

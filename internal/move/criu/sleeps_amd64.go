@@ -47,6 +47,9 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		if !s.findEnd(t, args, offsets) {
 			return nil
 		}
+		if s.End != 0 {
+			s.Timeout = s.timeoutIn(&unix.PtraceRegs{Rdi: args[0], Rdx: args[2], R10: args[3]})
+		}
 		s.Thread, s.tid = t.OwnID, t.ID
 		all = append(all, s)
 		return nil
@@ -124,6 +127,9 @@ func (s sleep) carryOn(t trace.Thread) error {
 	if err := errors.Join(err, unix.PtraceGetRegs(int(t), &regs)); err != nil {
 		return err
 	}
+	if s.isHalfDone(regs) {
+		regs.Rip, regs.Rax, *s.timeoutIn(&regs) = s.Next, interrupted, *s.Timeout
+	}
 	if regs.Rip != s.Next || regs.Rsp != s.Stack || regs.Rax != interrupted && regs.Rax != unfinished {
 		return t.Release(&regs, stop)
 	}
@@ -158,21 +164,32 @@ func (s sleep) carryOn(t trace.Thread) error {
 	return t.Release(&regs, stop)
 }
 
+// isHalfDone reports whether a mover has died as it carried the sleep on, and so left the thread with another timeout.
+func (s sleep) isHalfDone(regs unix.PtraceRegs) bool {
+	atCall := regs.Rsp == s.Stack && (regs.Rip == s.Next || regs.Rip == s.Next-trace.CallSize)
+	return atCall && s.Timeout != nil && *s.timeoutIn(&regs) != *s.Timeout
+}
+
+// timeoutIn returns the register that has the call's timeout.
+func (s sleep) timeoutIn(regs *unix.PtraceRegs) *uint64 {
+	switch s.Call {
+	case unix.SYS_NANOSLEEP:
+		return &regs.Rdi
+	case unix.SYS_FUTEX:
+		return &regs.R10
+	}
+	return &regs.Rdx // of poll and clock_nanosleep
+}
+
 // shorten gives a call another timeout.
 func (s sleep) shorten(t trace.Thread, call *unix.PtraceRegs, left time.Duration) error {
+	if s.Call == unix.SYS_POLL {
+		*s.timeoutIn(call) = uint64(min(math.MaxInt32, (left + time.Millisecond - 1).Milliseconds()))
+		return nil
+	}
 	timeout, _ := binary.Append(nil, binary.NativeEndian, unix.NsecToTimespec(int64(left))) // whose size is fixed
 	at := (call.Rsp - trace.RedZone - uint64(len(timeout))) &^ 7
-	switch s.Call {
-	case unix.SYS_POLL:
-		call.Rdx = uint64(min(math.MaxInt32, (left + time.Millisecond - 1).Milliseconds()))
-		return nil
-	case unix.SYS_NANOSLEEP:
-		call.Rdi = at
-	case unix.SYS_CLOCK_NANOSLEEP:
-		call.Rdx = at
-	case unix.SYS_FUTEX:
-		call.R10 = at
-	}
+	*s.timeoutIn(call) = at
 	_, err := unix.PtracePokeData(int(t), uintptr(at), timeout)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strconv"
 	"sync"
 	"syscall"
@@ -43,31 +44,57 @@ func socketPair() (ours, theirs *os.File, err error) {
 	return os.NewFile(uintptr(pair[0]), "CRIU"), os.NewFile(uintptr(pair[1]), "CRIU"), nil
 }
 
+// startWorker starts one as this process's child, with some files from firstInherited on.
 func startWorker(inherited []*os.File) (*worker, error) {
+	var cmd *exec.Cmd
+	collect := func() { _ = cmd.Wait() } // its exit code says nothing more
+	return newWorker(len(inherited), collect, func(criu *exec.Cmd) (int, error) {
+		cmd = criu
+		cmd.ExtraFiles, cmd.SysProcAttr = append(inherited, cmd.ExtraFiles...), &syscall.SysProcAttr{Setpgid: true}
+		if err := cmd.Start(); err != nil {
+			return 0, err
+		}
+		return cmd.Process.Pid, nil
+	})
+}
+
+// startRestorer has a program's parent start one, with the program's three pipes from firstInherited on.
+func startRestorer(parent Parent, inputMode uint32) (*worker, error) {
+	return newWorker(len(Parentage{}.Pipes), func() {}, func(cmd *exec.Cmd) (int, error) { return parent.StartRestorer(cmd, inputMode) })
+}
+
+// newWorker has start run CRIU, with so many more files ahead of its socket. collect follows the process's end.
+func newWorker(inherited int, collect func(), start func(*exec.Cmd) (pid int, err error)) (*worker, error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = theirs.Close() }()
-	cmd := criuCommand(context.Background(), "swrk", strconv.Itoa(firstInherited+len(inherited)))
-	cmd.ExtraFiles, cmd.SysProcAttr = append(inherited, theirs), &syscall.SysProcAttr{Setpgid: true}
-	if err := cmd.Start(); err != nil {
+	cmd := criuCommand(context.Background(), "swrk", strconv.Itoa(firstInherited+inherited))
+	cmd.ExtraFiles = []*os.File{theirs}
+	pid, err := start(cmd)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start CRIU: %w", err), ours.Close())
 	}
-	process, err := openPidfd(cmd.Process.Pid)
-	w := &worker{pid: cmd.Process.Pid, socket: lineTo{ours, process}, wait: func() {
-		_ = cmd.Wait() // whose exit code says nothing more, and the supervisor may have collected it
-		process.close()
-	}, endHelpers: func() {
-		const toGroup = 4                                                            // PIDFD_SIGNAL_PROCESS_GROUP
-		_ = unix.PidfdSendSignal(int(process.file.Fd()), unix.SIGKILL, nil, toGroup) // or it has none
-	}}
+	process, err := openPidfd(pid)
 	if err != nil {
-		w.end()
+		_ = ours.Close() // which ends it
+		collect()
 		return nil, fmt.Errorf("start CRIU: %w", err)
 	}
-	w.news = []unix.PollFd{{Fd: int32(ours.Fd()), Events: unix.POLLIN}, {Fd: int32(process.file.Fd()), Events: unix.POLLIN}}
-	return w, nil
+	return &worker{
+		pid: pid, socket: lineTo{ours, process},
+		news: []unix.PollFd{{Fd: int32(ours.Fd()), Events: unix.POLLIN}, {Fd: int32(process.file.Fd()), Events: unix.POLLIN}},
+		wait: func() {
+			_ = process.awaitEndOr(nil)
+			collect()
+			process.close()
+		},
+		endHelpers: func() {
+			const toGroup = 4                                                            // PIDFD_SIGNAL_PROCESS_GROUP
+			_ = unix.PidfdSendSignal(int(process.file.Fd()), unix.SIGKILL, nil, toGroup) // or it has none
+		},
+	}, nil
 }
 
 func send(to io.Writer, message interface{ MarshalVT() ([]byte, error) }) error {
@@ -85,7 +112,10 @@ func receive(from io.Reader, message interface{ UnmarshalVT([]byte) error }) err
 	buffer := messageBuffers.Get().(*[256 << 10]byte)
 	defer messageBuffers.Put(buffer)
 	n, err := from.Read(buffer[:])
-	return cmp.Or(err, message.UnmarshalVT(buffer[:n]))
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(buffer[:n])
 }
 
 // begin makes the request. CRIU goes as far as its first notice, by which a dump has not touched the task.
@@ -135,7 +165,9 @@ func (w *worker) finish(log string, notice func(n *rpc.CriuNotify, reply *rpc.Cr
 		}
 		stamp.At("criu: " + answer.GetNotify().GetScript())
 		reply := &rpc.CriuReq{Type: answer.Type}
-		refusal = cmp.Or(refusal, notice(answer.GetNotify(), reply))
+		if refusal == nil {
+			refusal = notice(answer.GetNotify(), reply)
+		}
 		reply.NotifySuccess = new(refusal == nil)
 		if err := send(w.socket, reply); err != nil {
 			return cmp.Or(refusal, err)

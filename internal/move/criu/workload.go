@@ -45,7 +45,7 @@ type Tree struct {
 	socketPath func(socketFile) string
 }
 
-// viewer returns the process whose root the tree's paths are in. A program's are the supervisor's, even if it has changed its root.
+// viewer returns the process whose root the tree's paths are in. A program's are the mover's, even if it has changed its root.
 func (t Tree) viewer() int {
 	if t.Container {
 		return t.Root
@@ -83,8 +83,8 @@ type Workload interface {
 	Discard(ctx context.Context, t mover.Task) error
 	// Tidy frees what the last move held. It follows Resume, which packets wait for.
 	Tidy() error
-	// Root returns the caller's child whose end is the task's, or zero if it has none.
-	Root() int
+	// notePath returns the path of a file that outlasts the mover, for the next one to read.
+	notePath(name string) string
 }
 
 // A Stopper is a Workload that can move cold. Its Adopt readies a fresh start, and its Resume makes one, on either machine.

@@ -1,0 +1,53 @@
+package supervisor
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+)
+
+// A supervisor has its task's limits, which the task may use up. The Go runtime dies if it cannot have another thread, and the
+// kernel kills the task if the heap grows past its memory. So the supervisor takes what it will need before the task starts.
+
+const (
+	// runningThreads is how many goroutines run at once.
+	runningThreads = 2
+	// reservedThreads covers those, and all that wait in system calls or are locked: for signals, input, output, errors, three
+	// watches on mounts, the program's parent, a cold restart's, and the recorder's search for mounts.
+	reservedThreads = runningThreads + 10
+	// gcPercent has garbage collected from a heap of 1 MiB, in the place of 4.
+	gcPercent = 25
+)
+
+// oneArena is for a binary that is linked with glibc, which would otherwise reserve 64 MiB of address space for each thread.
+// It is an unusual way to write 1, so that a program's own setting is not taken for it.
+const arenaVariable, oneArena = "MALLOC_ARENA_MAX", "0x01"
+
+// withOneArena returns the environment in which to start a supervisor.
+func withOneArena(environment []string) []string {
+	if _, chosen := os.LookupEnv(arenaVariable); chosen {
+		return environment
+	}
+	return append(environment, arenaVariable+"="+oneArena)
+}
+
+func reserveResources() {
+	if os.Getenv(arenaVariable) == oneArena {
+		_ = os.Unsetenv(arenaVariable) // so that the program does not inherit it; this cannot fail
+	}
+	runtime.GOMAXPROCS(runningThreads)
+	debug.SetGCPercent(gcPercent)
+	// Goroutines that are locked at once each need a thread, and the runtime never ends one that has been unlocked.
+	var locked, unlocked sync.WaitGroup
+	locked.Add(reservedThreads)
+	for range reservedThreads {
+		unlocked.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	unlocked.Wait()
+}

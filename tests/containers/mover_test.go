@@ -1,0 +1,203 @@
+package containers
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/tests/internal/binary"
+)
+
+var killDelay = flag.Duration("kill-delay", 0, "kill each mover at a random time of up to this long after its step")
+
+const moverWords = "perch supervise move"
+
+// withKillableMovers has a machine's movers note their steps, and die at the one that killAt names.
+func withKillableMovers(m *machine) {
+	m.agent = append([]string{"env", "PERCH_STAMPS=" + m.path("stamps"), "PERCH_STAMPS_KILL=" + m.path("kill")}, m.agent...)
+}
+
+// takeSteps returns those that the machine's movers have noted since the last call, each once.
+func (m *machine) takeSteps() (steps []string) {
+	for line := range strings.Lines(string(must(os.ReadFile(m.path("stamps"))))) {
+		_, step, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if strings.HasPrefix(step, "round of ") { // whose figures differ each time
+			step = "round of"
+		}
+		if !strings.HasPrefix(step, "agent:") && !slices.Contains(steps, step) {
+			steps = append(steps, step)
+		}
+	}
+	m.check(os.Truncate(m.path("stamps"), 0))
+	return steps
+}
+
+// killAt has the machine's mover die at a step. The result says whether one has.
+func (m *machine) killAt(step string) (killed func() bool) {
+	if *killDelay > 0 {
+		step += fmt.Sprint("\n", rand.N(*killDelay))
+	}
+	m.write("kill", "%s", step)
+	return func() bool { return os.Remove(m.path("kill")) != nil }
+}
+
+// runProgram starts a program with `perch run`, after some commands of the shell. It has a volume, and serves as server does.
+func (m *machine) runProgram(before string) addr.ID {
+	m.run("mkdir", "-p", "/var/lib/data")
+	script := strings.NewReplacer("/data/", "/var/lib/data/", "nc -ll", "busybox nc -ll", "-e sh", "-e busybox sh").Replace(server(7)[2])
+	m.spawn("run.log", "sh", "-c", before+`; exec "$@" </dev/null`, "sh", binary.Path, "run", "--cluster", m.keys, "--namespace-dir", namespaceDir,
+		"--user", "root", "--volume", "/var/lib/data", "--stop-signal", "USR2", "--", "busybox", "sh", "-c", script)
+	var id addr.ID
+	m.eventually("the program has an address", func() bool {
+		log, _ := os.ReadFile(m.path("run.log"))
+		line, _, whole := strings.Cut(strings.TrimPrefix(string(log), "perch: running as "), "\n")
+		if whole {
+			id = must(addr.ParseID(line))
+		}
+		return whole
+	})
+	return id
+}
+
+func startProgram(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
+	s := newSite(t, options...)
+	return s, s.a.runProgram(":")
+}
+
+// A traveller is a task that is moved to and fro, and checked after each try.
+type traveller struct {
+	*site
+	id    addr.ID
+	at    *machine
+	data  string // the directory of its files
+	sh    *shell
+	count int
+
+	checkMemory func()
+}
+
+func newTraveller(s *site, id addr.ID) *traveller {
+	v := &traveller{site: s, id: id, at: s.a, sh: s.dial(id, 7)}
+	v.data = v.sh.do("[ -e /var/lib/data/life ] && d=/var/lib/data || d=/data", "$d")
+	v.checkMemory = func() {}
+	if !s.cold {
+		v.checkMemory = v.sh.hoard()
+	}
+	v.sh.do(fmt.Sprintf("{ sleep 3600; echo woken >>%s/life; } </dev/null >/dev/null 2>&1 & :", v.data), "")
+	return v
+}
+
+// try asks for one move, waits until no mover is left, and checks the task.
+func (v *traveller) try(what string) error {
+	v.Helper()
+	err := v.moveFirmly(v.id, v.other(v.at))
+	v.eventually("the move has ended", func() bool { return v.task(v.id).State != client.TaskMoving })
+	if task := v.task(v.id); task.State != client.TaskRunning {
+		v.Fatalf("%s: the task is %s: %v", what, task.State, err)
+	} else if task.Host != v.at.name {
+		v.at = v.other(v.at)
+	}
+	v.eventually(what+": the movers have ended", func() bool {
+		return v.at.processes(moverWords) == nil && v.other(v.at).processes("perch supervise") == nil
+	})
+	v.inspect(what)
+	return err
+}
+
+func (v *traveller) inspect(what string) {
+	v.Helper()
+	if v.cold {
+		v.sh = v.dial(v.id, 7)
+		v.sh.do(fmt.Sprint("n=", v.count), "")
+	}
+	v.count++
+	got := v.sh.do(fmt.Sprintf("n=$((n+1)); echo $n >>%s/tally", v.data), fmt.Sprintf(`$n $(awk '$1 == NR {n++} END {print n}' %s/tally)`, v.data))
+	v.equal(what+": its counts in memory and on disk", got, fmt.Sprint(v.count, v.count))
+	v.equal(what+": its stopped processes", v.sh.ask(`$(cat /proc/[0-9]*/stat 2>/dev/null | awk '$3 ~ /[Tt]/ {print $2}')`), "")
+	v.equal(what+": the mounts on its processes", v.sh.ask(`$(awk '$5 ~ "^/proc/[0-9]" {print $5}' /proc/self/mountinfo)`), "")
+	life := v.sh.ask(fmt.Sprintf("$(cat %s/life)", v.data))
+	if v.cold { // each start follows a stop, though a stop's signal may have come twice
+		life = strings.ReplaceAll(strings.ReplaceAll(life, " USR2 start", ""), " USR2", "")
+	}
+	v.equal(what+": its life", life, "start")
+}
+
+func TestATaskOutlivesItsMoversDeathAtEveryStep(t *testing.T) {
+	t.Parallel()
+	kinds := maps.Clone(runtimes)
+	kinds["program"] = startProgram
+	for name, start := range kinds {
+		for how, cold := range map[string]bool{"live": false, "cold": true} {
+			t.Run(name+"-"+how, func(t *testing.T) {
+				s, id := start(t, withKillableMovers)
+				s.cold = cold
+				killAtEveryStep(newTraveller(s, id))
+			})
+		}
+	}
+}
+
+func killAtEveryStep(v *traveller) {
+	v.check(v.try("the first move"))
+	leaving, arriving := v.a.takeSteps(), v.b.takeSteps()
+	const abortAt = "mover: restored" // the last step at which a target's death aborts the move
+	v.other(v.at).killAt(abortAt)
+	if err := v.try("an aborted move"); err == nil && *killDelay == 0 {
+		v.Fatal("a move has committed, though its target's mover died")
+	}
+	resuming := slices.DeleteFunc(v.at.takeSteps(), func(step string) bool { return slices.Contains(leaving, step) })
+
+	kills := 0
+	kill := func(where string, m *machine, step string) {
+		killed := m.killAt(step)
+		err := v.try(fmt.Sprintf("after a death at %q at the %s", step, where))
+		if killed() {
+			kills++
+		} else if strings.HasPrefix(step, "mover:") { // the other steps depend on what the task holds
+			v.Errorf("no mover came to %q at the %s: %v", step, where, err)
+		}
+	}
+	for _, step := range leaving {
+		kill("source", v.at, step)
+	}
+	for _, step := range arriving {
+		kill("target", v.other(v.at), step)
+	}
+	for _, step := range resuming {
+		killed := v.other(v.at).killAt(abortAt)
+		kill("source of an aborted move", v.at, step)
+		killed()
+	}
+	v.check(v.try("the next move"))
+	v.check(v.try("the move back"))
+	v.checkMemory()
+	v.Logf("%d deaths at %d steps of a source, %d of a target and %d of an abort", kills, len(leaving), len(arriving), len(resuming))
+}
+
+func TestAProgramMovesUnderItsOwnLimits(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]string{"address space": "-v 2000000", "data": "-d 250000", "open files": "-n 64", "file size": "-f 16"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			v := newTraveller(s, s.a.runProgram("ulimit "+limit))
+			option := strings.Fields(limit)[0]
+			had := v.sh.ask("$(ulimit " + option + ")")
+			s.equal("its limit", had, strings.Fields(limit)[1])
+			if plan := s.perch("drain", s.a.name, "--dry-run"); !strings.Contains(plan, "1 live") {
+				t.Fatal("the dry run says:", plan)
+			}
+			for range 2 {
+				s.check(v.try("a move"))
+				s.equal("its limit", v.sh.ask("$(ulimit "+option+")"), had)
+			}
+			v.checkMemory()
+		})
+	}
+}
