@@ -46,4 +46,7 @@ The report is left out if it would come sooner than a round trip, since BBR woul
 
 Four new rows of `TestUrgentDataOnItsWayStopsAMove`, and `TestAQueueThatADumpMarkedAsSentIsSentAfterAnAbort`, fail without the fix. They passed 120 runs on crowded cores, and `TestNoConnectionBreaks` had 6 aborts in 100 histories.
 
+On Linux 6.1 under emulation, the second test failed once in 24 runs, while the host's cores were busy: the peer got only the first window, so the report had no effect. The cause is not known.
+Pauses of 450 ms before and after the thaw did not bring it about on 7.3. `TestNoConnectionBreaks` fails on that 6.1 with and without this change, at "the listener did not take its handshake".
+
 `BenchmarkFreeze`, with 1,000 connections of which 20 are busy, gathered in 2.5, 2.6 and 3.3 ms before, and in 2.7, 2.8 and 2.9 after. Under CRIU each socket costs one more `ioctl`, and each that has a queue some reads of the kernel.

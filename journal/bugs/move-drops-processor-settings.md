@@ -11,6 +11,7 @@
 | **Nowhere** | Touching AMX's tiles, the controls for indirect branches and the L1 flush, and the refusals of `PR_SCHED_CORE` and tagged addresses. Tables test their decoding. |
 
 The tests are `TestSettingsAreCarried` and `TestSettingsThatCannotBeCarriedAreFoundBeforeTheFreeze`. Each row skips where it cannot be set up, so run them on a processor that has `amx_tile`.
+The four scripts themselves have not run since: under emulation their cluster did not start in time.
 
 ## A handler's return wiped the vector registers
 
