@@ -150,7 +150,7 @@ func checkSupervisor(t mover.Task) error {
 	if hasOldSupervisor(t) {
 		return criu.ErrOldSupervisor
 	}
-	return checkRoomFor06(t)
+	return checkSupervisorOf06(t)
 }
 
 // Check implements mover.Checker.

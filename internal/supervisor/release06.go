@@ -4,33 +4,42 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/headroom"
+	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/mover"
 )
 
 // The supervisor of a program that release 0.6 started is its own mover, under the program's limits. No other process can
-// learn all that it has recorded, so it must make the program's next move. It is given no step that it may lack the room for.
+// learn all that it has recorded, so it must make the program's next move. It is given no step that is known to kill it.
 
 // roomFor06 is about twice what such a move was seen to take. See journal/bugs/mover-under-its-tasks-limits.md.
 var roomFor06 = headroom.Left{Memory: 64 << 20, Tasks: 16, AddressSpace: 1 << 30}
 
-// checkRoomFor06 returns a [mover.Obstacle] if a check or a move might kill such a program.
-func checkRoomFor06(t mover.Task) error {
-	if t.Container != "" || hasLink(t) {
+// checkSupervisorOf06 returns a [mover.Obstacle] if a check or a move might kill such a program.
+func checkSupervisorOf06(t mover.Task) error {
+	if t.Container != "" || hasLink(t) || !exists(SocketPath(t)) {
 		return nil
 	}
-	pid, err := supervisorOf06(t)
+	pid, err := findSupervisor(t)
 	if err != nil || pid == 0 {
 		return err
 	}
+	if criu.HasLongRing(pid) {
+		return mover.Obstacle{
+			Reason: "release 0.6 started the program, and would crash on its io_uring, whose mapping is longer than the ring",
+			Remedy: "start it again with this release", EvenCold: true,
+		}
+	}
+	return checkRoomFor06(pid)
+}
+
+func checkRoomFor06(pid int) error {
 	left, err := headroom.LeftTo(pid)
 	var lacks string
 	switch {
@@ -53,32 +62,16 @@ func checkRoomFor06(t mover.Task) error {
 	}
 }
 
-// supervisorOf06 returns the child of the `perch run` that made a program's socket. It returns zero if an agent made that, since
-// the supervisor then has an agent's limits, or if the program has gone.
-func supervisorOf06(t mover.Task) (int, error) {
-	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: SocketPath(t)})
-	if absent(err) {
-		return 0, nil
-	}
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = conn.Close() }()
-	maker, err := peerOf(conn)
-	if err != nil || int(maker.Pid) == os.Getpid() {
-		return 0, err
-	}
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", maker.Pid)) // the pattern is well formed
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // its thread may have ended
-		for child := range strings.FieldsSeq(string(children)) {
-			args, _ := os.ReadFile("/proc/" + child + "/cmdline") // likewise
-			if strings.Contains(string(args), "\x00"+Command+"\x00") && strings.Contains(string(args), t.Token) {
-				return strconv.Atoi(child)
-			}
+// findSupervisor returns zero if the task's has gone. Release 0.6 notes its id nowhere, but its command line has the token.
+func findSupervisor(t mover.Task) (int, error) {
+	all, err := procfs.AllProcs()
+	for _, process := range all {
+		args, _ := process.CmdLine() // it may have ended
+		if len(args) > 2 && args[1] == Command && strings.Contains(args[2], strconv.Quote(t.Token)) {
+			return process.PID, nil
 		}
 	}
-	return 0, nil
+	return 0, err
 }
 
 func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }

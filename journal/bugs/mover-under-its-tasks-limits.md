@@ -50,5 +50,5 @@ Containers' movers could already die at the source, by the brake's notes. Progra
 ## Release 0.6
 
 - **A supervisor of 0.6 stays its program's mover.** It tells its peers which files the program has used, but not which mounts it could not watch, nor which settings it read, and it has the signals and the recipe. A new mover would have to guess.
-  The agent refuses its steps unless 64 MiB, 16 threads and 1 GiB of address space are left. The stress test saw moves pass with 32 MiB and with five threads. A long ring mapping still kills such a program.
+  The agent refuses its steps unless 64 MiB, 16 threads and 1 GiB of address space are left. The stress test saw moves pass with 32 MiB and with five threads. It also refuses a program whose ring mapping is too long, which it sees from `/proc/PID/mem`. Any other crash of that mover would still kill the program, but none is known.
 - **An agent of 0.6 knows only the supervisor's socket.** A new supervisor answers there, and passes each step to a mover, which it starts if there is none. So going back works even in mid-move, and no cluster version is needed.

@@ -210,6 +210,24 @@ func readBacked(memory []byte) (data []byte) {
 	return data
 }
 
+// HasLongRing reports whether a process, or one below it, has mapped more of an io_uring than there is.
+func HasLongRing(root int) bool {
+	all, _ := tree(root) // whatever looks next meets the same failure
+	for _, pid := range all {
+		maps, _ := readProc(procPath(pid, "maps")) // it may have ended
+		backed := func(at uint64) bool { return accessMemory(pid, (*os.File).ReadAt, make([]byte, 1), int64(at)) == nil }
+		for line := range bytes.Lines(maps) {
+			if !isRingArea(line) {
+				continue
+			}
+			if at, _ := areaIn(line); backed(at.Start) && !backed(at.End-1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (a ringArea) hasOtherRequests() bool {
 	const nothing, changeSet = 0, 29 // IORING_OP_NOP and IORING_OP_EPOLL_CTL
 	for at := 0; a.Offset == requestsAt && at < len(a.Data); at += requestSize {
