@@ -19,16 +19,6 @@ bugs:
       If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
-  - name: paused-client-deletes-a-restarted-container
-    kind: lost data
-    text: >-
-      A containerd client that deletes its container at exit is paused, or takes over 5 s, while a cold move aborts. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
-    scripts: [containerd-paused-client-deletes-a-restarted-container]
-  - name: stopped-agent-and-services-fail-a-liveness-probe
-    kind: lost data
-    text: >-
-      If a node's agent and its `perch-services` are both down for longer than a pod's TCP, HTTP or gRPC liveness probe allows, kubelet restarts the pod. With a `failureThreshold` of 1, the agent's stop alone can do so, as can a freeze without `perch-services`. Drain the node first.
-    scripts: [stopped-agent-and-services-fail-a-liveness-probe]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -76,11 +66,6 @@ bugs:
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
-  - name: dry-run-counts-one-disk-as-two
-    kind: wrong answer
-    text: >-
-      If tasks have their files on two disks of a source, and the target has only one, a dry run can pass though they do not all fit. The move that does not fit is refused before its freeze. Compare the sum of the DISK column with the target's room.
-    scripts: [dry-run-counts-one-disk-as-two]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -329,11 +314,6 @@ bugs:
     text: >-
       Running `lsof` on a busy current Node can give its io_uring a lasting worker thread. It is then refused a live move. Restart it, or move it cold.
     scripts: [lsof-makes-a-busy-node-unmovable]
-  - name: node-aborts-where-the-stack-has-no-limit
-    kind: other promise
-    text: >-
-      If agents run under `ulimit -s unlimited`, live moves of a current Node abort at random with "cannot allocate memory". The task runs on. Give the agents a finite limit.
-    scripts: [node-aborts-where-the-stack-has-no-limit]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
