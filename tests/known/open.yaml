@@ -19,6 +19,21 @@ bugs:
       If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
+  - name: slow-client-deletes-a-restarted-container
+    kind: lost data
+    text: >-
+      A containerd client hears that a cold move has stopped its container, and begins to delete it only after the move has aborted. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
+    scripts: [containerd-slow-client-deletes-a-restarted-container]
+  - name: program-of-0-6-dies-with-its-mover
+    kind: lost data
+    text: >-
+      A program that 0.6 started is moved by its own process 1 until it has moved once. If that crashes, as over an io_uring whose mapping is too long, the program dies. Start such a program again with this release.
+    scripts: [program-of-0-6-dies-with-its-mover]
+  - name: move-from-0-6-swells-forked-workers
+    kind: lost data
+    text: >-
+      In a move from a host of 0.6, some forked workers each get a copy of memory that they shared, and may later be killed at their limit. Upgrade the source's agent first, or move them cold.
+    scripts: [move-from-0-6-swells-forked-workers]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -53,9 +68,9 @@ bugs:
   - name: unix-peer-that-has-ended-becomes-another
     kind: wrong answer
     text: >-
-      If the process that made a Unix connection has ended, or has given up that user for good, `SO_PEERCRED` names another process after a live move. The user and group are right.
+      If the process that made a Unix connection has given up that user for good, or has ended and a thread has since been given its id, `SO_PEERCRED` names another process after a live move. The user and group are right.
     tests:
-      - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasEnded}
+      - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-
