@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"os"
 	"slices"
@@ -177,7 +178,10 @@ func TestTrapRefuseOnlyBeforeProposing(t *testing.T) {
 func TestADrainOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 4)
-	c.create(200, "")
+	// Left to itself, the store would pass over a host that was slow to answer.
+	for i := range c.hosts {
+		c.create(50, fmt.Sprint("h", i))
+	}
 	leader := c.leader()
 	committed, safe := make(map[addr.ID]int), 0
 	drained := must(c.Drain(c.ctx, client.DrainRequest{Rack: "r0", Over: 500 * time.Millisecond}, func(e client.DrainEvent) {
