@@ -24,3 +24,25 @@ CI takes those that held every time, took at most 12 s, and print no duration or
 | A task fell silent 2 s before a host lost power, and its streams' end had no excuse | The judge took a moving task's epoch from the event that begins the move, which has none. So no life was ever found to depend on a move's target. Its own tests gave that event an epoch, which hid this. |
 
 The first guess at the second fault was two moves with no step between them. That was wrong, and thirty deaths of hosts were spent on it. Keep the record of every failure.
+
+## One queue
+
+**The problem.** Five stages each waited for their slowest step, and CI took 20 minutes on an idle machine of 32 cores. Beside other work it took 1,657 s. Most cores idled: a script keeps about 0.3 of its four busy,
+`tests/namespaces` ran 111 of its tests one after another for 482 s, and `guards.txt` had the whole machine to itself, because its syncs cost other tests' stores their leaders.
+
+`tests/ci` now plans about 1,300 jobs, and `tests/internal/queue` runs them.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to split `go test ./...` | `go test -run` for each shard links the binary again each time. `go test -c ./...` refuses packages that share a last element, and skips `go test`'s own vet. | `go test -exec` hands each binary to the queue instead of running it. The binary lists its tests, and a job fails unless each of them has a verdict. So no list of tests is kept by hand. |
+| Where builds run | A first stage leaves most cores idle, since one build keeps only two to four busy once the libraries are cached. | On all cores under `SCHED_IDLE`, beside the scripts. Linux groups by session, so the session's nice value is lowered too. Audits start only once every build has ended. |
+| A job's disk | A tmpfs changes what the tests of files see. An image on the machine's disk still shares its writeback. | ext4 on a loop device over a tmpfs. It takes about 40 ms to make. |
+| A job's network | Its own namespace, or the machine's | The machine's, as before. Local clusters already take random parts of 127.0.0.0/8, and scripts make their own namespaces. |
+| How many jobs share four cores | One, as before, or a fixed number | By the cores that each used when `.ci/times` was recorded: three that use under one core, and one that uses over two. Listed scripts share by three, which is how they were admitted. |
+| How a wide job gets its cores | Waiting until enough are free starves it. A stage for such jobs wastes its tail. | It reserves the sets that will be free soonest, and only jobs that should end before then may use them. |
+
+A set-up that fails must not pass for a script's verdict, since an open bug's script is expected to exit 1. The old runner looked for `unshare:` in the output. Now the namespace's shell writes to a pipe just before it starts the job.
+
+`tests/releases` keeps each release's binary by its commit. Four builds took 73 s on four busy cores, and now take 0.2 s.
+
+**What isolation found.** Three tests had leaned on the machine's PID namespace. They are in [flaky-tests.md](flaky-tests.md#tests-in-namespaces-of-their-own).

@@ -150,3 +150,44 @@ Every move then aborted, since no target answered within 500 ms. That is the ope
 `TestAStreamFollowsARotation` failed once in CI, while five other test runs shared the disk. The session's deletion of its task had been sent, and got neither an answer nor an error within the 2 s that `Agent.Close` waits.
 The tests beside it took two to three times as long as in the run before. A race with the reloading of keys was suspected, but 50 runs passed on busy cores with their stores in a tmpfs.
 So a commit that the disk held up is the likely cause. That is not proved, and neither the test nor the 2 s was changed.
+
+## A probe in mid-move
+
+`TestCRIURefusesAddressTranslationOrASharedLock` failed in CI now and then, and the product was at fault. Where `/run` is no tmpfs, every CRIU probes the kernel as it starts, and mounts a tmpfs in `/tmp` for a moment.
+A round of files that met that mount took it for the program's. With the probe's unmount delayed by 300 ms, three runs of three failed. A move now waits for CRIU's first notice, and none of six fails.
+Any move could meet this, but most tests hid it, since `site.move` repeated an aborted move three times.
+
+## The retries in fixtures
+
+We counted what the retries still hid before taking them out.
+
+| Fixture | Runs | Second attempts |
+|---|---|---|
+| `site.move` and `refusesFiles` of `tests/namespaces` | The whole package, at a load of 40 to 55 on 32 cores | None in `site.move`. `refusesFiles` did not log its own. |
+| `site.move` of `tests/containers`, for a silent target or "it is moving" | The whole package, three tests at a time on four cores | One, in the test that cuts the target's power. That target was rightly called silent. |
+| `site.perch` of `tests/containers`, for "no router serves" | Not counted. It has one caller. | |
+
+So with the probe mended they hid nothing that we could see, and all are gone. Five tests of containers had branches for "the move was asked for again", which made their outcome depend on the machine's speed.
+Each now demands one outcome. The cold move's test accepted any number of restarts, and now knows the exact one. The test of a power cut had covered a move onto the rebooted target only through that retry, and now asks for it.
+
+The tests of upgrades still repeat a move until it works, just after they have restarted every node. A move is rightly refused until a router serves again.
+
+## Tests in namespaces of their own
+
+CI now gives each test a PID namespace. Three had assumed the machine's.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestTargetDeletesOnlyTheContainerThatItRestored` | Its fake runc named process 77, which is a kernel thread on most machines. | It starts a process. |
+| The tests of runc in `tests/namespaces` | They named containers, and so cgroups, by the test's process id, which is the same in every namespace. We found this by reading, before it failed. | A random name |
+| `TestStateIsCarried` | The rig read a copy's `/proc` before the copy had mounted its own, and so saw every test's program. `tile_permission` took another's "ready" for its own, and failed, while `reserved` took another's "lost", and skipped. This could happen without namespaces too. | The rig waits until process 1 there is its supervisor. |
+
+## Three failures of the last staged run
+
+Eight other builds and test runs shared that run's machine. We saw a load of 200 while its race step ran.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestADrainOutlivesItsLeader` | The test was wrong. It let the store place 200 tasks on four hosts, and expected 100 in one rack. It found 67, which is a third: the store rightly passes over a host that has been slow to answer. All 67 moved, and each was reported once. | It creates 50 on each host by name. Its checks are the same. |
+| `TestHostsAreCordonedAndRetired` | `perch status` exited 1, because both routers were catching up with a new leader. The store was in its third term, though the test plays no fault, and the test took 15 s. A leader hands over when its syncs take 2 s, and a hundred other stores shared that disk. That is the likely cause, and is not proved. What `perch up` wrote was only the test's log of its expected ending. | Each test now has its own disk. The test is unchanged. |
+| `TestAListSaysOfEachTaskWhatAGetDoes`, under the race detector | Starved. Its host left four datagrams unanswered for 1.5 s, so the store refused to create tasks there, as it should. In that step a package that takes 1 s alone took 164 s. | The race detector's jobs now have their own share of the cores. The test is unchanged. |
