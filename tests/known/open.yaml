@@ -24,11 +24,6 @@ bugs:
     text: >-
       A containerd client hears that a cold move has stopped its container, and begins to delete it only after the move has aborted. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
     scripts: [containerd-slow-client-deletes-a-restarted-container]
-  - name: program-of-0-6-dies-with-its-mover
-    kind: lost data
-    text: >-
-      A program that 0.6 started is moved by its own process 1 until it has moved once. If that crashes, as over an io_uring whose mapping is too long, the program dies. Start such a program again with this release.
-    scripts: [program-of-0-6-dies-with-its-mover]
   - name: move-from-0-6-swells-forked-workers
     kind: lost data
     text: >-
