@@ -31,7 +31,7 @@ func (p *plan) fuzzing() error {
 		if !found || !p.choice.mayHave("fuzz:"+pkg.dir) {
 			continue
 		}
-		binary := p.tool("fuzz." + binaryName(pkg.dir))
+		binary := p.tool(filepath.Join("fuzz", binaryName(pkg.dir)))
 		build := p.background("build:fuzz:"+pkg.dir, "go", "test", "-c", "-fuzz", ".", "-ldflags", "-s -w", "-o", binary, pkg.importPath)
 		build.Then = func() ([]*queue.Job, error) {
 			return p.fuzzJobs(pkg, binary, filepath.Join(cache[0], "fuzz", pkg.importPath))

@@ -30,8 +30,6 @@ type suite struct {
 	timeout time.Duration
 	// strict lets no test skip as root, except those in .ci/may-skip.
 	strict bool
-	// need is every job's. By default each gets a share of a set, by what it used before.
-	need queue.Need
 }
 
 // testByTest lists the packages that are too slow for one job, so that each of their tests is a job.
@@ -127,14 +125,14 @@ func (p *plan) packageJobs(s suite, pkg testPackage, binary string) ([]*queue.Jo
 	name := s.step + ":" + pkg.dir
 	if p.choice.has(name) && !slices.Contains(testByTest, pkg.dir) {
 		job := p.goTestJob(s, pkg, name, binary, tests)
-		job.Need = cmp.Or(s.need, p.times.need(name, queue.Medium))
+		job.Need = p.times.need(name, queue.Medium)
 		return p.chosen(job), nil
 	}
 	var jobs []*queue.Job
 	for _, test := range tests {
 		job := p.goTestJob(s, pkg, name+":"+test, binary, []string{test})
 		job.Command = append(job.Command, "-test.run=^"+test+"$")
-		job.Need = cmp.Or(s.need, p.times.need(job.Name, queue.Light))
+		job.Need = p.times.need(job.Name, queue.Medium)
 		jobs = append(jobs, p.chosen(job)...)
 	}
 	return jobs, nil
@@ -219,6 +217,9 @@ func keepTestBinary(dir, binary string) error {
 		return err
 	}
 	kept := filepath.Join(dir, binaryName(packageDir))
+	if err := os.Mkdir(filepath.Dir(kept), 0o755); err != nil {
+		return err
+	}
 	if err := os.Link(binary, kept); err != nil {
 		return err
 	}
@@ -229,7 +230,8 @@ func keepTestBinary(dir, binary string) error {
 	return os.WriteFile(kept+listSuffix, []byte(strings.Join(tests, "\n")), 0o644)
 }
 
-// binaryName returns a name for the test binary of the package in a directory. Many packages share their last element.
+// binaryName returns a relative path for the test binary of the package in a directory. The file has the name that
+// `go test` gives it, since a test may look for its own process by that. Many packages share that name.
 func binaryName(packageDir string) string {
-	return fmt.Sprintf("%s.%08x.test", filepath.Base(packageDir), crc32.ChecksumIEEE([]byte(packageDir)))
+	return fmt.Sprintf("%08x/%s.test", crc32.ChecksumIEEE([]byte(packageDir)), filepath.Base(packageDir))
 }

@@ -40,7 +40,7 @@ func (p *plan) goTests() error {
 		{step: "tests", module: ".", timeout: 30 * time.Minute, strict: true},
 		{step: "race", module: ".", flags: []string{"-race"}, only: func(dir string) bool { return !notRaced.MatchString(dir) }},
 		{step: "kubernetes", module: "kubernetes", strict: true},
-		{step: "benchmarks", module: "benchmarks", strict: true, need: queue.Alone(8)},
+		{step: "benchmarks", module: "benchmarks", strict: true},
 	}
 	if p.root {
 		suites = append(suites, suite{
@@ -62,7 +62,7 @@ func (p *plan) faultScripts() error {
 	if !p.root {
 		return nil
 	}
-	listed := map[string]bool{}
+	listed := map[string]*queue.Job{}
 	for _, step := range []struct {
 		name, list string
 		env        []string
@@ -77,11 +77,11 @@ func (p *plan) faultScripts() error {
 			return err
 		}
 		for _, script := range list {
-			listed[script.Name] = true
 			job := p.scriptJob(step.name, script, step.env)
+			listed[script.Name] = job
 			// A script is listed only once it has held on crowded cores.
 			if script.Cores == 0 {
-				job.Need = queue.Light
+				job.Need = p.times.need(job.Name, queue.Medium)
 			}
 			p.offer(job)
 		}
@@ -100,8 +100,8 @@ func (p *plan) faultScripts() error {
 	backups.Estimate = 11 * time.Minute
 	for _, script := range all {
 		job := p.scriptJob("scripts", script, p.withKubernetes())
-		if listed[script.Name] && script.Cores == 0 {
-			job.Need = queue.Light
+		if as, isListed := listed[script.Name]; isListed {
+			job.Need, job.Estimate = as.Need, as.Estimate
 		}
 		if strings.Contains(script.Text, "OLD_BACKUPS") {
 			job.After = append(job.After, backups)
@@ -176,11 +176,11 @@ func (p *plan) installations() error {
 		job.Env = []string{"CGO_ENABLED=0", "GOARCH=" + build.arch}
 		static = append(static, job)
 	}
-	packaging := p.test("packaging", queue.Alone(8), "packaging/check")
+	packaging := p.test("packaging", queue.Alone(4), "packaging/check")
 	packaging.After = []*queue.Job{static[0], static[1]}
 	p.offer(packaging)
 	if p.root {
-		drain := p.test("kubernetes-drain", queue.Alone(8), "tests/kubernetes/run")
+		drain := p.test("kubernetes-drain", queue.Alone(4), "tests/kubernetes/run")
 		drain.After = []*queue.Job{static[0], static[2]}
 		drain.Env = p.withKubernetes()
 		p.offer(drain)

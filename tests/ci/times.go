@@ -16,6 +16,8 @@ const (
 	timesHeader = "# Each job's seconds, and the cores that it kept busy. They only plan a run. `.ci/run -record` rewrites them.\n"
 	// unknownTime starts a new job fairly early, in case it is a long one.
 	unknownTime = 20 * time.Second
+	// headroom is how much more of the cores a job gets than its mean, since its work comes in bursts.
+	headroom = 1.5
 )
 
 // times holds what each job cost when it was last recorded, by its name.
@@ -51,18 +53,13 @@ func (t times) estimate(name string) time.Duration {
 	return time.Duration(c.seconds * float64(time.Second))
 }
 
-// need returns the share of a set of cores that leaves a job about half as much again as it used.
+// need returns the share of a set of cores that a job gets for what it has used.
 func (t times) need(name string, ifUnknown queue.Need) queue.Need {
 	c, known := t[name]
-	switch {
-	case !known:
+	if !known {
 		return ifUnknown
-	case c.cores < 1:
-		return queue.Light
-	case c.cores < 2:
-		return queue.Medium
 	}
-	return queue.Alone(queue.CoresPerSet)
+	return queue.Share(headroom * c.cores)
 }
 
 func (t times) update(results []queue.Result) times {

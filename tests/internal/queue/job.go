@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"time"
 )
 
@@ -32,22 +33,28 @@ type Job struct {
 type Need struct {
 	// Cores is rounded up to whole sets, and down to what the machine has.
 	Cores int
-	// Slots is how many of each set's SlotsPerSet the job fills.
+	// Slots is how many of each set's slots the job fills.
 	Slots int
 }
 
 var (
-	// Light suits a job that mostly waits, and uses less than a core.
-	Light = Need{Cores: CoresPerSet, Slots: 1}
-	// Medium suits a job that uses up to two cores.
-	Medium = Need{Cores: CoresPerSet, Slots: 2}
+	// Light suits a job that mostly waits, and Medium one of which nothing is known.
+	Light  = Share(1)
+	Medium = Share(2)
 	// Background suits a job that reads no clock, such as a build. It may run on every core, but only while no other
 	// job wants that core.
 	Background = Need{}
 )
 
+// Share returns the need of a job that runs on one set, and counts for so many of its cores. It counts for at least one,
+// since even a job that mostly waits must run as soon as it wakes.
+func Share(cores float64) Need {
+	slots := math.Ceil(min(max(cores, 1), CoresPerSet) * slotsPerCore)
+	return Need{Cores: CoresPerSet, Slots: int(slots)}
+}
+
 // Alone returns the need of a job that shares its cores with no other, except those in the background.
-func Alone(cores int) Need { return Need{Cores: cores, Slots: SlotsPerSet} }
+func Alone(cores int) Need { return Need{Cores: cores, Slots: CoresPerSet * slotsPerCore} }
 
 // An Isolation says what a job has to itself. Any but Shared needs root.
 type Isolation int

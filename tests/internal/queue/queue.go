@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	CoresPerSet = 4
-	SlotsPerSet = 3
+	CoresPerSet  = 4
+	slotsPerCore = 2
 	// coresPerBackgroundJob keeps builds from all finishing late together. Each of them can use many cores.
 	coresPerBackgroundJob = 8
 )
@@ -28,7 +28,7 @@ type Queue struct {
 	cores   []int
 	sets    []*set
 	waiting []*Job
-	running map[*Job]time.Time // when each is expected to end
+	running map[*Job]time.Time // when each started
 }
 
 // A set is some cores, and the jobs that are pinned to them.
@@ -58,7 +58,7 @@ func newQueue(cores []int) *Queue {
 	for chunk := range slices.Chunk(cores, CoresPerSet) {
 		// Fewer cores make a set only on a machine that has no more.
 		if len(chunk) == CoresPerSet || len(q.sets) == 0 {
-			q.sets = append(q.sets, &set{cores: chunk, slots: max(1, SlotsPerSet*len(chunk)/CoresPerSet)})
+			q.sets = append(q.sets, &set{cores: chunk, slots: slotsPerCore * len(chunk)})
 		}
 	}
 	return q
@@ -145,7 +145,7 @@ func (q *Queue) place(now time.Time) []placement {
 			left = append(left, job)
 			continue
 		}
-		q.running[job] = now.Add(job.Estimate)
+		q.running[job] = now
 		placed = append(placed, placement{job, cores})
 	}
 	q.waiting = left
@@ -201,16 +201,25 @@ func (q *Queue) reserve(job *Job, now time.Time, reserved map[*set]time.Time) {
 // roomAt returns when a set is expected to have room for a job.
 func (q *Queue) roomAt(s *set, job *Job, now time.Time) time.Time {
 	at, free := now, s.free()
-	for _, other := range slices.SortedFunc(slices.Values(s.jobs), func(a, b *Job) int { return q.running[a].Compare(q.running[b]) }) {
+	byEnd := func(a, b *Job) int { return q.expectedEnd(a, now).Compare(q.expectedEnd(b, now)) }
+	for _, other := range slices.SortedFunc(slices.Values(s.jobs), byEnd) {
 		if free >= s.slotsOf(job) {
 			break
 		}
 		free += s.slotsOf(other)
-		if q.running[other].After(at) {
-			at = q.running[other]
-		}
+		at = q.expectedEnd(other, now)
 	}
 	return at
+}
+
+// expectedEnd gives a job that is overdue a quarter of its time again. If it were expected to end at any moment, the
+// sets that are reserved beside it would stand idle until it did.
+func (q *Queue) expectedEnd(job *Job, now time.Time) time.Time {
+	start := q.running[job]
+	if end := start.Add(job.Estimate); end.After(now) {
+		return end
+	}
+	return now.Add(now.Sub(start) / 4)
 }
 
 func (q *Queue) release(job *Job) {

@@ -34,15 +34,16 @@ func play(t *testing.T, q *Queue, jobs ...*Job) map[string]int {
 			}
 		}
 		var next *Job
-		for job, end := range q.running {
-			if next == nil || end.Before(q.running[next]) {
+		end := func(job *Job) time.Time { return q.running[job].Add(job.Estimate) }
+		for job := range q.running {
+			if next == nil || end(job).Before(end(next)) {
 				next = job
 			}
 		}
 		if next == nil {
 			t.Fatalf("%s never starts", q.waiting[0].Name)
 		}
-		now = q.running[next]
+		now = end(next)
 		q.release(next)
 	}
 	return started
@@ -59,13 +60,13 @@ func TestJobsStartInTurn(t *testing.T) {
 		jobs  []*Job
 		want  map[string]int // in seconds
 	}{
-		"three light jobs share a set, longest first": {
-			4, []*Job{job("a", Light, 1), job("b", Light, 2), job("c", Light, 3), job("d", Light, 4)},
-			map[string]int{"a": 2, "b": 0, "c": 0, "d": 0},
+		"four light jobs share a set, longest first": {
+			4, []*Job{job("a", Light, 1), job("b", Light, 2), job("c", Light, 3), job("d", Light, 4), job("e", Light, 5)},
+			map[string]int{"a": 2, "b": 0, "c": 0, "d": 0, "e": 0},
 		},
-		"two cores run one job at a time, however wide": {
+		"a small machine gives a wide job all that it has": {
 			2, []*Job{job("a", Light, 1), job("b", Light, 2), job("audit", Alone(16), 3)},
-			map[string]int{"audit": 0, "b": 3, "a": 5},
+			map[string]int{"audit": 0, "b": 3, "a": 3},
 		},
 		"the background takes no slot": {
 			4, []*Job{job("lint", Background, 9), job("a", Alone(4), 1)},

@@ -134,6 +134,9 @@ func (s Script) Job(perch string, cores int) *queue.Job {
 func (s Script) judge(code int, output string) queue.Verdict {
 	last := output[strings.LastIndexByte(output, '\n')+1:]
 	switch {
+	// Many scripts accept a refusal, which would prove nothing if other jobs had taken all of the machine's groups.
+	case strings.Contains(output, "fs.fanotify.max_user_groups") && !strings.Contains(s.Text, "fanotify"):
+		return queue.Verdict{Outcome: queue.Failed, Note: "the machine ran out of fanotify groups, so the script has shown nothing"}
 	case s.Bug == "" && code == holds:
 		return queue.Verdict{Outcome: queue.Passed, Note: last}
 	case s.Bug == "":
