@@ -20,7 +20,7 @@ That needed three things.
 **What it would have cost.** After a success, `kubectl drain` waits until the record has gone, which for a pod with a token is a minute. My first idea was to keep 404 on cordoned nodes, but a limited evictor works on those too, as the script's does.
 So 404 stays only where no limit can be at stake: the caller is no service account, the node is cordoned, and every pod on it has been asked to leave. Other drains wait that minute once, and a second hop without a token waits 3 s.
 
-**What remains.** A move that takes over 20 s is answered 429, and an evictor that never repeats takes another pod. The API server gives a webhook 30 s, and no true answer but "not yet" exists by then.
+**What remains.** A move that takes over 20 s is answered 429, and an evictor that never repeats takes another pod (`slow-move-counts-as-a-failed-eviction`). The API server gives a webhook 30 s, and no true answer but "not yet" exists by then.
 Cancelling a move whose evictor has not come back would leave such pods unmovable for that evictor.
 
 **Tests.** `TestTheEvictionThatMovesAPodSucceedsWhereThatIsSafe`, `TestAnEvictionWithAPolicyOfItsOwnSparesWhatThePodOwns` and `TestASlowMoveIsDeferredInTheDeschedulersWords`.

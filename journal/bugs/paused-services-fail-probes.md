@@ -1,6 +1,7 @@
 # A paused perch-services had kubelet kill pods
 
-**Found by** an earlier test whose script and fix were lost. `paused-services-fail-a-frozen-pods-probe` reproduces it.
+**Found by** an earlier test whose script and fix were lost. `paused-services-fail-a-frozen-pods-probe` reproduces it: the pod was restarted three times, and lost its memory.
+My first script paused both nodes' at once, and held without the fix. Probably the twin's probes failed first, and the move aborted before any freeze.
 
 **Cause.** Both signs of life were ones that only a process's end removes. A paused `perch-services` kept its lock, so the standby left a frozen pod's probes alone.
 And it kept its detour, so probes that it had diverted went on to a listener that answered nothing, even once the pod could answer again. 0.5 had no detour, so that half was new in 0.6. A paused standby did the same.

@@ -19,5 +19,5 @@ It cannot read specs, and passing everything would keep unreachable pods in thei
 
 **Cost.** One more process and one more installed program on each node, and a second question to `/livez` four times a second.
 
-**Still open.** The probe that is under way as an agent stops fails, which is fatal where `failureThreshold` is 1. Its SYN has gone into a device that nobody reads, before anyone can know.
+**Still open.** The probe that is under way as an agent stops fails, which is fatal where `failureThreshold` is 1 (`stopped-agent-fails-a-probe-that-may-fail-only-once`). Its connection leads through a device that nobody reads, from before anyone can know.
 Only a relay for all probes could hide that. It would have to accept a TCP probe before it knew the answer, and its own pause would fail the same probe.
