@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/inodes"
 )
 
 func memoryDir(t *testing.T) string {
@@ -121,8 +123,11 @@ func TestAnOpenFileIsPassedOverOnlyWhileItIsIdle(t *testing.T) {
 		if must(t, m.step(false)); changes[i] != nil {
 			changes[i](open[i])
 		}
-		if must(t, m.step(true)); changes[i] == nil && len(m.sender.mappings) > 0 && !inMemory(m.from.dir) && m.sender.watcher.fd > 0 {
-			t.Error("an idle file was compared")
+		must(t, m.step(true))
+		_, uncounted := inodes.Of(int(open[i].Fd())) // then nothing shows that it was not mapped
+		compared := len(m.sender.mappings) > 0
+		if changes[i] == nil && compared != (uncounted != nil) && !inMemory(m.from.dir) && m.sender.watcher.fd > 0 {
+			t.Errorf("an idle file was compared: %v; the count of its writers failed with: %v", compared, uncounted)
 		}
 		m.commit(t)
 		alike(t, picture(t, m.from.dir), picture(t, m.to.dir))
