@@ -11,3 +11,6 @@
 **Cost.** Each reads the note once more. The task cannot move until its stop has ended. A drain may use up its tries meanwhile, and then waits to be resumed, as it did with a stop of 12 s.
 
 **Tests.** `TestNoMoveBeginsUntilAColdOneIsUndone`, and the scripts `holds-cold-move-is-retried-during-a-restart`, `second-cold-move-leaves-a-containers-files-in-run` and `live-move-takes-a-container-that-a-cold-move-is-stopping`.
+
+**The script was too weak.** After the refusal it asked at once, so the answer came from the process that was still stopping, and it passed while the container's record had no snapshot at all.
+It now counts the container's starts, and waits for the next. It then wants the snapshot, one copy of the file on the right host, and nothing left on the other, and all that again after a further move.

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/fdinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
@@ -32,6 +33,8 @@ type socketFile struct {
 	File     fileID
 	// BoundAs is the name in the same directory that the socket had first, if it has been renamed.
 	BoundAs string `json:",omitempty"`
+	// Connected says that the socket is one end of a connection, which a restore does not bind again.
+	Connected bool `json:",omitempty"`
 }
 
 // A fileID's Inode and Made are the same on all machines that share the file.
@@ -81,6 +84,9 @@ func (s *descriptors) addFile(fd int) error {
 	name := at.(*unix.SockaddrUnix).Name
 	id, err := identify(info)
 	f := socketFile{Path: name, Resolved: filepath.Join(filepath.Dir(link), filepath.Base(name)), File: id}
+	if err == nil {
+		f.Connected, err = isUnixConnection(fd)
+	}
 	if !filepath.IsAbs(name) {
 		f.Path = f.Resolved
 	}
@@ -98,9 +104,40 @@ func (s *descriptors) addFile(fd int) error {
 		return fmt.Errorf("the Unix socket that was bound as %s has been renamed or linked, and its new name would lead nowhere after a move", name)
 	case renamed:
 		dir, first := filepath.Split(name)
-		s.Files = append(s.Files, socketFile{Path: dir + now, Resolved: filepath.Join(filepath.Dir(link), now), File: id, BoundAs: first})
+		s.Files = append(s.Files, socketFile{Path: dir + now, Resolved: filepath.Join(filepath.Dir(link), now), File: id, BoundAs: first, Connected: f.Connected})
 	}
 	return nil
+}
+
+// isUnixConnection is false for a datagram socket, which is bound again whether or not it has a peer.
+func isUnixConnection(fd int) (bool, error) {
+	if _, unconnected := unix.Getpeername(fd); unconnected != nil {
+		return false, nil
+	}
+	kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+	return kind != unix.SOCK_DGRAM, os.NewSyscallError("getsockopt", err)
+}
+
+// spareUnboundFiles keeps a restore from removing a file that it would not make again, as that of a listener which was
+// closed after it had accepted a connection. Such a path is then no longer among those that the restore takes.
+func (s *descriptors) spareUnboundFiles(images Images) error {
+	all := s.Files
+	s.Files = slices.DeleteFunc(slices.Clone(all), func(f socketFile) bool { return f.Connected })
+	unbound := func(f socketFile) bool {
+		return !slices.ContainsFunc(s.Files, func(bound socketFile) bool { return bound.Resolved == f.Resolved })
+	}
+	if !slices.ContainsFunc(all, unbound) {
+		return nil
+	}
+	// CRIU uses a connection's own name for nothing else.
+	const established, outside = 1, 1 // TCP_ESTABLISHED, and CRIU's USK_EXTERN
+	return editEntries(images.path("files.img"), func(e *fdinfo.FileEntry) error {
+		u := e.GetUsk()
+		if u.GetState() == established && u.GetType() != unix.SOCK_DGRAM && u.GetUflags()&outside == 0 {
+			u.Name, u.NameDir, u.Deleted, u.FilePerms = []byte{}, nil, nil, nil
+		}
+		return nil
+	})
 }
 
 // rename gives a restored socket the name that it had been given, in the root of a process.

@@ -656,6 +656,17 @@ static int idle_terminal(void) { // whose number the source still has as the cop
 	return write(master, "hi\n", 3) > 0 && read(open(ptsname(master), O_RDONLY | O_NOCTTY), line, sizeof line) == 3;
 }
 
+static int closed_listener(void) {
+	struct sockaddr_un at = {AF_UNIX, "/run/socket"};
+	struct stat before, after;
+	char byte;
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0), served;
+	if (bind(listener, (void *)&at, sizeof at) || listen(listener, 1) || connect(client, (void *)&at, sizeof at)) abort();
+	if ((served = accept(listener, 0, 0)) < 0 || close(listener) || write(client, "a", 1) < 0 || stat(at.sun_path, &before)) abort();
+	await_move();
+	return read(served, &byte, 1) == 1 && byte == 'a' && !stat(at.sun_path, &after) && after.st_ino == before.st_ino;
+}
+
 static int accepted_name(void) {
 	struct sockaddr_un at = {AF_UNIX, "\0server"}, has = {0};
 	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -866,6 +877,7 @@ int main(int count, char **words) {
 	HABIT(threads_link);
 	HABIT(idle_terminal);
 	HABIT(accepted_name);
+	HABIT(closed_listener);
 	HABIT(shared_code);
 	HABIT(staged_shared_code);
 	HABIT(javas_inherited_child);
