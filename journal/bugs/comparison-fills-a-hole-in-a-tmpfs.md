@@ -14,3 +14,4 @@
 
 **Still open:** `dump-fills-the-first-hole-of-a-tmpfs-file`. To take that race for the only cause was a wrong guess: the random script failed again, at a file's first page.
 CRIU's look for a build id fills that page of each open file in a tmpfs. With `file-validation filesize` the script holds. That was not kept, since the check keeps a task from being restored on another binary.
+To punch the page again after the dump was rejected on paper: the last round of files runs beside the dump, so it may have sent the page by then, and a punch sets the file's time and sets off the task's watches.

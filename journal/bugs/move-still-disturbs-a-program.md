@@ -26,10 +26,9 @@ Both were then tried, by a tracer that stopped a thread 0.6 s into a wait of 1 s
 So the first makes every timer of an event loop late by up to its whole length, and the second leaves a cancelled thread's locks held. Each is worse than the `EINTR` that Linux documents for any stop.
 The second was also handed the time that was left, which a mover does not have. A refusal would pin every server that has a timer.
 
-## The freeze's file events: open
+## The freeze's file events: mostly refused
 
-`move-hides-the-freezes-file-events`, shown by `TestAWatchHearsOfTheFreezesChanges`. The source's watch is last checked after the dump, and the target's exists only from the restore. A restore that makes files drops its own events too, and any real one among them.
-Nothing can put an event in a queue but a change to the file. A cure needs the source to look again after the restore, for which a move has no step.
+See [the file on that](move-hides-the-freezes-file-events.md).
 
 ## Start time and CPU time: no fix
 

@@ -41,9 +41,32 @@ func (s lateSource) Checkpoint(ctx context.Context, t mover.Task, to io.Writer) 
 	return err
 }
 
+func TestAChangeThatAWatchWouldMissAbortsAMove(t *testing.T) {
+	create := func(dir string) error { return os.WriteFile(dir+"/new", nil, 0o600) }
+	write := func(dir string) error { return os.WriteFile(dir+"/file", []byte("new"), 0o600) }
+	for habit, change := range map[string]func(dir string) error{
+		"file_event":           func(dir string) error { return os.Mkdir(dir+"/new", 0o700) },
+		"write_in_directory":   write,
+		"write_to_file":        write,
+		"event_beside_a_ghost": create,
+	} {
+		t.Run(habit, func(t *testing.T) {
+			r := newKeeper(t, habit)
+			if err := r.tryMove(new(move)); err != nil {
+				t.Fatal("with no change, the move gave", err)
+			}
+			r.Mover = lateSource{r.Mover, func() error { return change(r.run + "/d") }}
+			if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), "changed while the task was frozen") {
+				t.Fatal("the move gave", err)
+			}
+			r.expectKept()
+		})
+	}
+}
+
 func TestAWatchHearsOfTheFreezesChanges(t *testing.T) {
-	r := newKeeper(t, "file_event")
-	r.Mover = lateSource{r.Mover, func() error { return os.Mkdir(r.run+"/d/new", 0o700) }}
+	r := newKeeper(t, "event_beside_a_ghost")
+	r.Mover = lateSource{r.Mover, func() error { return os.Remove(r.run + "/d/file") }}
 	r.expectLost("move-hides-the-freezes-file-events")
 }
 

@@ -36,6 +36,7 @@ type omitted struct {
 	Databases   databases     `json:"databases,omitzero"`
 	LinkNews    []linkNews    `json:"link_news,omitempty"`
 	Vectors     []vectorSum   `json:"vectors,omitempty"` // which a target only compares
+	WatchGap    *watchGap     `json:"watch_gap,omitempty"`
 
 	late []lateAlarm // at the target
 }
@@ -43,6 +44,11 @@ type omitted struct {
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	var errs [14]error
+	gap, err := beginWatchGap(tree)
+	if err != nil {
+		return err
+	}
+	o.WatchGap = gap
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -302,6 +303,7 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 		return err
 	}
 	stamp.At("target: received")
+	received := time.Now()
 	if loader, can := p.workload.(Loader); can && t.Cold {
 		return loader.Load(ctx, t)
 	} else if t.Cold {
@@ -357,6 +359,9 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 		if err := giveLinkNews(tree, found[i].LinkNews); err != nil {
 			return fmt.Errorf("restore a netlink socket's unread message: %w", err)
 		}
+	}
+	if err := checkWatchGaps(p.trees, found, received); err != nil {
+		return err
 	}
 	stamp.At("target: completed")
 	if err := p.noteResume(found); err != nil {

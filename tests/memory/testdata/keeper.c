@@ -529,13 +529,20 @@ static int ended_client(void) {
 	return names(served, 0, 1234) && names(client, getpid(), 0);
 }
 
-static int file_event(void) {
+static int hears(const char *path, int mask, int with_deleted_file) {
 	char event[256];
 	int watches = inotify_init1(IN_NONBLOCK);
-	if (mkdir("/run/d", 0700) || inotify_add_watch(watches, "/run/d", IN_CREATE) < 0) abort();
+	if (mkdir("/run/d", 0700) || mknod("/run/d/file", 0600, 0)) abort();
+	if (with_deleted_file && (creat("/run/d/deleted", 0600) < 0 || unlink("/run/d/deleted"))) abort();
+	if (inotify_add_watch(watches, path, mask) < 0) abort();
 	await_move();
 	return read(watches, event, sizeof event) > 0;
 }
+
+static int file_event(void) { return hears("/run/d", IN_CREATE | IN_DELETE, 0); }
+static int write_in_directory(void) { return hears("/run/d", IN_MODIFY, 0); }
+static int write_to_file(void) { return hears("/run/d/file", IN_MODIFY, 0); }
+static int event_beside_a_ghost(void) { return hears("/run/d", IN_CREATE | IN_DELETE, 1); }
 
 static int ended_maker(void) {
 	struct sockaddr_un at = {AF_UNIX, "\0server"};
@@ -866,6 +873,9 @@ int main(int count, char **words) {
 	HABIT(waiting_client);
 	HABIT(ended_client);
 	HABIT(file_event);
+	HABIT(write_in_directory);
+	HABIT(write_to_file);
+	HABIT(event_beside_a_ghost);
 	HABIT(ended_maker);
 	HABIT(unnamed_file);
 	HABIT(linked_file);
