@@ -6,9 +6,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/prometheus/procfs"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -17,7 +20,20 @@ import (
 
 var killDelay = flag.Duration("kill-delay", 0, "kill each mover at a random time of up to this long after its step")
 
-const moverWords = "perch supervise move"
+const moverWords, supervisorWords = "perch supervise move", "perch supervise {"
+
+// runs reports whether a process of the machine has some words in its command line. Unlike processes, it also looks into
+// a program's PID namespace.
+func (m *machine) runs(words string) bool {
+	return slices.ContainsFunc(must(procfs.AllProcs()), func(p procfs.Proc) bool {
+		args, _ := p.CmdLine() // it may have ended
+		if !strings.Contains(strings.Join(args, " "), words) {
+			return false
+		}
+		cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p.PID))
+		return strings.Contains(string(cgroups), filepath.Base(m.Cgroups[0].Path))
+	})
+}
 
 // withKillableMovers has a machine's movers note their steps, and die at the one that killAt names.
 func withKillableMovers(m *machine) {
@@ -105,7 +121,7 @@ func (v *traveller) try(what string) error {
 		v.at = v.other(v.at)
 	}
 	v.eventually(what+": the movers have ended", func() bool {
-		return v.at.processes(moverWords) == nil && v.other(v.at).processes("perch supervise") == nil
+		return !v.a.runs(moverWords) && !v.b.runs(moverWords) && !v.other(v.at).runs(supervisorWords)
 	})
 	v.inspect(what)
 	return err
