@@ -41,6 +41,7 @@ Containers' movers could already die at the source, by the brake's notes. Progra
 | In a program's dump | The covers on `/proc/PID` stayed in its mounts. | The next mover removes them. |
 | In a bare container's cold stop | runc had forgotten the container, and nothing had its configuration. | A note before the signal. A container that is still stopping gets its signal again. |
 | Just after runc had made a bare container | Nothing knew that the container was ours, and its supervisor waited for its output for ever. | The supervisor notes the id. The test of every step found this. |
+| In a cold move of Podman's container | The next mover failed, since runc no longer knew the container, and stayed for ever. | The engine starts such a container, so the mover has nothing to do. The same test found this. |
 | Just as the next mover began | The agent took the refused connection for "nothing to resume". | It is an unreachable mover, so Resume is tried again. |
 
 `TestATaskOutlivesItsMoversDeathAtEveryStep` learns the steps from the stamps of one move. It then kills a mover at each, at the source, at the target, and at the source of an aborted move.

@@ -273,7 +273,7 @@ func (c *Container) startChild(m *member, o wrapper.Order) error {
 	cmd.Env, cmd.ExtraFiles = o.Env, runc.WithLine(o.Line)
 	if err := c.parent.RunRuntime(cmd, RuntimeCall{ID: m.ID, Note: c.note, Network: o.Network}); err != nil {
 		// A runc that was killed leaves the id taken, by a state with no container.
-		if _, missing := m.runtime.Client().State(context.Background(), m.ID); missing != nil && strings.Contains(missing.Error(), "does not exist") {
+		if _, missing := m.runtime.Client().State(context.Background(), m.ID); isUnknownToRunc(missing) {
 			_ = m.runtime.Delete(context.Background(), m.ID) // or else the next try says so
 		}
 		return runc.Explain(err, log)

@@ -127,6 +127,9 @@ func (c *Container) recoverStop(ctx context.Context, note []stoppingMember) erro
 		m := &member{bundle: noted.Bundle, runtime: runc.Default}
 		c.members = append(c.members, m)
 		state, unknown := m.runtime.Client().State(ctx, m.ID)
+		if unknown != nil && !isUnknownToRunc(unknown) {
+			return unknown
+		}
 		m.ours = unknown == nil
 		if unknown != nil || state.Status == "stopped" || state.Pid == noted.Root {
 			unfinished = append(unfinished, m)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -250,11 +251,19 @@ func (m *member) recover(ctx context.Context, cold bool) error {
 		}
 	}
 	state, err := m.runtime.Client().State(ctx, m.ID)
+	if cold && m.record != nil && isUnknownToRunc(err) { // its engine has stopped it, and starts it again
+		return nil
+	}
 	if err != nil {
 		return err
 	}
 	m.root, m.paused, m.created = state.Pid, state.Status == "paused", state.Status == "created"
 	return m.brake.load()
+}
+
+// isUnknownToRunc reports whether a call has failed for want of its container, which runc says only in words.
+func isUnknownToRunc(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "does not exist")
 }
 
 func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
