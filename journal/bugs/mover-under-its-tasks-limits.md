@@ -44,7 +44,7 @@ Containers' movers could already die at the source, by the brake's notes. Progra
 | In a cold move of Podman's container | The next mover failed, since runc no longer knew the container, and stayed for ever. | The engine starts such a container, so the mover has nothing to do. The same test found this. |
 | Just as the next mover began | The agent took the refused connection for "nothing to resume". | It is an unreachable mover, so Resume is tried again. |
 
-`TestATaskOutlivesItsMoversDeathAtEveryStep` learns the steps from the stamps of one move. It then kills a mover at each, at the source, at the target, and at the source of an aborted move.
+Each test in `tests/containers` whose name has `OutlivesItsMoverAtEveryStep` learns the steps from the stamps of one move. It then kills a mover at each, at the source, at the target, and at the source of an aborted move.
 
 **A wrong guess.** The supervisor first refused a root that was not its child. But runc ends while CRIU is still the container's parent, so every bare container's move aborted.
 

@@ -3,7 +3,6 @@ package containers
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -145,22 +144,44 @@ func (v *traveller) inspect(what string) {
 	v.equal(what+": its life", life, "start")
 }
 
-func TestATaskOutlivesItsMoversDeathAtEveryStep(t *testing.T) {
-	t.Parallel()
-	kinds := maps.Clone(runtimes)
-	kinds["program"] = startProgram
-	for name, start := range kinds {
-		for how, cold := range map[string]bool{"live": false, "cold": true} {
-			t.Run(name+"-"+how, func(t *testing.T) {
-				s, id := start(t, withKillableMovers)
-				s.cold = cold
-				killAtEveryStep(newTraveller(s, id))
-			})
-		}
-	}
+const live, cold = false, true
+
+func TestAProgramOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
+	killAtEveryStep(t, startProgram, live)
 }
 
-func killAtEveryStep(v *traveller) {
+func TestAProgramOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
+	killAtEveryStep(t, startProgram, cold)
+}
+
+func TestARuncContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["runc"], live)
+}
+
+func TestARuncContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["runc"], cold)
+}
+
+func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["containerd"], live)
+}
+
+func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["containerd"], cold)
+}
+
+func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["podman"], live)
+}
+
+func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["podman"], cold)
+}
+
+func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*site, addr.ID), cold bool) {
+	s, id := start(t, withKillableMovers)
+	s.cold = cold
+	v := newTraveller(s, id)
 	v.check(v.try("the first move"))
 	leaving, arriving := v.a.takeSteps(), v.b.takeSteps()
 	const abortAt = "mover: restored" // the last step at which a target's death aborts the move
