@@ -29,6 +29,11 @@ bugs:
     text: >-
       In a move from a host of 0.6, some forked workers each get a copy of memory that they shared, and may later be killed at their limit. Upgrade the source's agent first, or move them cold.
     scripts: [move-from-0-6-swells-forked-workers]
+  - name: agents-stop-fails-a-probe-that-may-fail-only-once
+    kind: lost data
+    text: >-
+      The TCP, HTTP or gRPC probe that is under way as a node's agent stops or pauses fails, as can one that meets a freeze while `perch-services` is down or has just paused. With a liveness `failureThreshold` of 1, kubelet restarts the pod. Raise that, or drain the node first.
+    scripts: [stopped-agent-fails-a-probe-that-may-fail-only-once]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -57,7 +62,7 @@ bugs:
   - name: move-hides-the-freezes-file-events
     kind: wrong answer
     text: >-
-      A watch on files misses what others do to them during a move's freeze.
+      A change to watched files during a freeze aborts the move. But a watch still misses opens and reads then, changes to a copied tmpfs or layer or on a server, and a removal from a directory in which the task has a socket or a deleted file.
     tests:
       - {package: tests/memory, name: TestAWatchHearsOfTheFreezesChanges}
   - name: unix-peer-that-has-ended-becomes-another
@@ -76,6 +81,11 @@ bugs:
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
+  - name: slow-move-counts-as-a-failed-eviction
+    kind: wrong answer
+    text: >-
+      The eviction of a pod whose move takes over 20 s is answered 429, and the move goes on. So an evictor that never repeats a request, such as the descheduler without `EvictionsInBackground`, takes another pod too.
+    scripts: [slow-move-counts-as-a-failed-eviction]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -294,11 +304,6 @@ bugs:
     text: >-
       A background job that outlives its `perch exec` is not killed when the task moves. Have the command wait for it.
     scripts: [exec-leaves-a-detached-job]
-  - name: move-drops-the-file-of-a-closed-listener
-    kind: other promise
-    text: >-
-      If a server has closed its Unix listener but still has a connection that it accepted, a live move removes the listener's file.
-    scripts: [move-drops-the-file-of-a-closed-listener]
   - name: move-changes-the-time-of-a-listeners-file
     kind: other promise
     text: >-
