@@ -754,6 +754,51 @@ def unix_sockets():
         return server.recv(9).decode(), client.send(b"x")
     return look
 
+def unix_server(address, kind=socket.SOCK_STREAM):
+    """Workers and clients are processes of their own. Some connections wait, are half closed, or have unread data."""
+    listener = socket.socket(socket.AF_UNIX, kind); listener.bind(address); listener.listen(50)
+    def facts(s): return [repr(s.getsockname()), repr(s.getpeername()), s.getsockopt(SOCKET, socket.SO_PEERCRED, 12).hex(), s.getsockopt(SOCKET, socket.SO_PASSCRED), [e for _, e in polled(s)], peek(s)]
+    def polled(s):
+        poller = select.poll(); poller.register(s, select.POLLIN | select.POLLOUT | select.POLLRDHUP)
+        return poller.poll(0)
+    def peek(s):
+        try: return s.recv(99, socket.MSG_PEEK | socket.MSG_DONTWAIT).hex()
+        except OSError as e: return e.errno
+    def end(make, count):
+        ends = [make() for _ in range(count)]
+        return lambda: [facts(s) for s in ends]
+    def dial(silent=False):
+        s = socket.socket(socket.AF_UNIX, kind); s.connect(address)
+        if silent: return s
+        s.send(b"hello %d" % s.fileno())
+        if s.fileno() % 3 == 0: s.shutdown(socket.SHUT_WR)
+        return s
+    def accept():
+        s = listener.accept()[0]; s.send(b"welcome %d" % s.fileno())
+        if s.fileno() % 4 == 0: s.shutdown(socket.SHUT_WR)
+        if s.fileno() % 5 == 0: s.setsockopt(SOCKET, socket.SO_RCVBUF, 50000)
+        return s
+    ends = []
+    for _ in range(3): ends += [child(lambda: end(dial, 6)), child(lambda: end(accept, 6))]
+    ends.append(child(lambda: end(lambda: dial(silent=True), 2)))  # CRIU refuses one that has written before it is accepted.
+    return lambda: ([look() for look in ends], polled(listener))
+
+@case
+def unix_server_with_workers():
+    os.mkdir("busy")
+    return unix_server(os.path.abspath("busy/socket"))
+
+@case
+def unix_server_with_a_relative_name():
+    os.mkdir("busy")
+    return unix_server("busy/socket")
+
+@case
+def unix_server_with_an_abstract_name(): return unix_server("\0server")
+
+@case
+def unix_server_of_packets(): return unix_server("\0server", socket.SOCK_SEQPACKET)
+
 @case
 def pipes_and_events():
     r, w = os.pipe(); os.write(w, b"x" * 5000); counter = os.eventfd(5); poller = select.epoll(); poller.register(r); poller.register(counter, select.EPOLLIN)
