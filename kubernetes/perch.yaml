@@ -408,7 +408,7 @@ spec:
       - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: controller
-        image: localhost/perch:0.6
+        image: localhost/perch:0.7
         args: [controller]
         terminationMessagePolicy: FallbackToLogsOnError # so that kubectl describe shows a setting that it refuses
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
@@ -464,7 +464,7 @@ spec:
       - {name: networks, configMap: {name: perch-networks}}
       containers:
       - name: agent
-        image: localhost/perch:0.6
+        image: localhost/perch:0.7
         args: [agent, "--agent=$(IP):7421", --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
         readinessProbe: {httpGet: {path: /readyz, port: 7421}, periodSeconds: 2, timeoutSeconds: 5}
         env:
@@ -512,7 +512,7 @@ spec:
       - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: services
-        image: localhost/perch:0.6
+        image: localhost/perch:0.7
         args: [services, --node=$(NODE), "--agent=$(IP):7421"]
         env:
         - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
