@@ -10,7 +10,33 @@ The processor had neither AMX nor protection keys, so nothing here tests those. 
 Every earlier group of fixes refused something ordinary, so two tools now compare a commit with 0.6 (03d60170):
 
 - `tests/census` moves real programs under their clients' load.
-- `holds-ordinary-tasks-move` has some 85 small tasks, each of which does one thing. It accepts no refusal, and compares files, settings and memory before and after each move.
+- `holds-ordinary-tasks-move` has some 95 small tasks, each of which does one thing. It accepts no refusal, and compares files, settings and memory before and after each move.
+
+| Part | Commit | Found | What held |
+|---|---|---|---|
+| Processor and socket state | aa4a73ef | A regression: a program that spawns shells aborted, over vector registers that were said to differ. Fixed. | After the fix, 16 moves of that program. Options of listeners and connections. Four kinds of Unix server with workers, half-closed and waiting connections. |
+| Memory | aa4a73ef, e1e062f9 | Workers that share written pages of a private file: the dry run said live, and every move aborted. Fixed. | Some 25 kinds of forked and sparse memory. A family that forks, writes, drops and remaps at random, through 16 moves. |
+| Attributes; unnamed and mapped files | e1e062f9 | Nothing | 29 tasks from XFS to btrfs and back; the same on ext4 |
+| Shared storage | e1e062f9, 3e919eea | Only that the question to a file server changes the time of the task's directory | Unsynced and mapped writes on a share, and with either host as the file server. The share was bindfs. |
+| The mover's own process | 3e919eea, 5a0b6ed3 | **A dry run still kills a program near its limit on memory**, if it has used many files | 75 movers killed or paused at random, at either end, in live and cold moves of a program and a container |
+| Moves to and from 0.6, and of programs that it started | 3e919eea, 5a0b6ed3 | **The first move of a program that 0.6 started loses mapped writes**, though every node is upgraded. It also changes Unix connections' names, and `PR_THP_DISABLE_EXCEPT_ADVISED`. | 24 of 27 tasks with a host of 0.6: two were refused unharmed, and one got other names for its connections. 25 of 27 that 0.6 started. |
+| A record of requests, by `tests/checker`, seed 70113 | 5a0b6ed3 | Nothing; but see below | 20,256 calls, 3,267 moves and 188,838 messages |
+| `holds-saved-writes-under-faults`, seed 70114 | 5a0b6ed3 | Nothing; but see below | 23,011 confirmed writes, 41 commits and 50 aborts, under 51 faults |
+
+**Both losses came from reading what had stayed in the supervisor.**
+
+- `check-kills-a-program-that-has-used-many-files`: the mover has left the supervisor, but asks it for the record of the program's files, which it copies and encodes whole. With 150,000 files and 16 MiB to spare, the kernel killed the program in both runs, and the dry run said live. The fix's own test had no files.
+- `program-of-0-6-loses-mapped-writes`: such a program's supervisor is still its mover, so no fix at the source reaches it. One run lost 111 writes, and in both `mprotect` failed afterwards.
+
+**Two runs failed by the tester's fault.** The two records were first played at once, beside two other rigs, on four cores. The checker then found 63 stalls of over 2 s and nothing else, and the other script committed too few moves to judge.
+Each was played again alone, with the same seed, and the second for 50 s in place of 60. Those are the rows above. The stalls are the open bug `overload-feeds-itself`.
+
+**Wrong guesses.** Nothing flushes a share's dirty pages on purpose, but no write was lost on bindfs; NFS was not tried. A source of 0.6 does not split a linked file from `O_TMPFILE` on its way to an upgraded target.
+
+**Left as they are, in 0.6 too.** A moved connection reads `IPV6_V6ONLY` as set, and Fast Open's options as clear. A Unix client that has written before it is accepted aborts the move.
+A worker that has moved a large inherited array with `mremap` is now refused, where 0.6 doubled its memory.
+
+**Not tested here:** Kubernetes, whose fixes were only read in part; containerd; huge pages set to `always`; power cuts; the watches' and containerd's late fixes. The changed tests below were only read, but for the first.
 
 ### Changed tests
 
@@ -25,6 +51,11 @@ Every earlier group of fixes refused something ordinary, so two tools now compar
 | The target drops unaccepted connections | 8 | 8 |
 | An abort does not rebuild closed connections | 8 | 8 |
 | A byte of a closed connection is flipped | 8 | 8 |
+
+- **The removal of releases before 0.6 (7d0059fb)** deleted only scripts and tests that need such a node or program to run. Stored data of each release still has its tests. `releases-at-random` now demands that the status names the shut-out host, in place of its being unready, which fits a host that can read its saved state.
+- **Urgent data over loopback** keeps its case and gains two, though it no longer passes through the check after the dump, which is gone.
+- **The fixtures without retries**, the two rows for forks that left `TestWhatCannotBeTrackedIsDumped`, `TestAnOpenFileIsPassedOverOnlyWhileItIsIdle`, the tests of watches and `second-cold-move-leaves-a-containers-files-in-run` demand as much as before, or more.
+- **`containerd-cold-abort-loses-another-clients-container`** allows 15 s more for the restart. What it demands of the files is unchanged.
 
 ## Of 0.5 and of its fixes
 
