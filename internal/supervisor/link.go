@@ -1,8 +1,10 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/rpc"
 	"os"
@@ -165,8 +167,25 @@ func (l *link) Identity() (files.RecorderIdentity, error) {
 }
 
 // Export implements files.RecorderLink.
-func (l *link) Export() (files.UseRecord, error) {
-	return ask[files.UseRecord](l, "ExportUses", none{})
+func (l *link) Export(to io.Writer) error {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return os.NewSyscallError("pipe", err)
+	}
+	from := os.NewFile(uintptr(ends[0]), "record")
+	defer func() { _ = from.Close() }()
+	copied := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(to, from)
+		copied <- err
+	}()
+	err := l.tell("ExportUses", ends[1])
+	_ = unix.Close(ends[1])
+	if err != nil { // so the supervisor may never close its end
+		_ = from.Close()
+	}
+	uncopied := <-copied
+	return cmp.Or(err, uncopied)
 }
 
 // Import implements files.RecorderLink.

@@ -263,10 +263,21 @@ func (v *service) RecorderIdentity(_ none, id *files.RecorderIdentity) (err erro
 	return err
 }
 
-// ExportUses is Export of [files.RecorderLink].
-func (v *service) ExportUses(_ none, record *files.UseRecord) (err error) {
-	*record, err = v.s.recorder.Export()
-	return err
+// ExportUses is Export of [files.RecorderLink], to the mover's pipe with a number. A reply would need room for the whole record.
+func (v *service) ExportUses(theirs int, _ *none) error {
+	m, err := v.s.attachedAs(v.caller)
+	if err != nil {
+		return err
+	}
+	pipe, err := m.take(theirs)
+	if err != nil {
+		return fmt.Errorf("take a descriptor of the mover's: %w", err)
+	}
+	defer func() { _ = pipe.Close() }()
+	if err := pipe.SetWriteDeadline(time.Now().Add(linkTimeout)); err != nil { // since the recorder waits meanwhile
+		return err
+	}
+	return v.s.recorder.Export(pipe)
 }
 
 // ImportUses is Import of [files.RecorderLink].

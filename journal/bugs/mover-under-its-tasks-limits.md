@@ -30,6 +30,9 @@ The link is `net/rpc` with gob, which carries paths that are not UTF-8 and lets 
 
 A supervisor is still a Go program under the task's limits. It starts twelve idle threads before the program, since the runtime dies when it cannot have one. It also collects garbage from 1 MiB.
 
+**The first version still killed.** The supervisor copied its record and encoded it as one reply. An independent test gave a cache 150,000 files and 16 MiB to spare, and a dry run killed it.
+The answer to another task's mover made the same copy. Both now read the recorder's own maps under its lock, and write them out as they go: to the mover in pieces of 256 names, through a pipe.
+
 ## A mover's death
 
 Containers' movers could already die at the source, by the brake's notes. Programs now keep those notes too. These were missing, for containers as well:
@@ -53,3 +56,5 @@ Each test in `tests/containers` whose name has `OutlivesItsMoverAtEveryStep` lea
 - **A supervisor of 0.6 stays its program's mover.** It tells its peers which files the program has used, but not which mounts it could not watch, nor which settings it read, and it has the signals and the recipe. A new mover would have to guess.
   The agent refuses its steps unless 64 MiB, 16 threads and 1 GiB of address space are left. The stress test saw moves pass with 32 MiB and with five threads. It also refuses a program whose ring mapping is too long, which it sees from `/proc/PID/mem`. Any other crash of that mover would still kill the program, but none is known.
 - **An agent of 0.6 knows only the supervisor's socket.** A new supervisor answers there, and passes each step to a mover, which it starts if there is none. So going back works even in mid-move, and no cluster version is needed.
+
+**Not measured:** what the split adds to a program's freeze. It is three calls to the supervisor, the record of files, and the notes that only containers wrote before. Each check of a program now starts a process, as a container's did.

@@ -67,8 +67,13 @@ func (r *Recorder) Close() {
 
 func (r *Recorder) answer(conn net.Conn) {
 	defer func() { _ = conn.Close() }()
-	h, _ := r.heard() // what it has found is still true
-	out := newEncoder(conn)
+	_ = r.lend(func(h history) { // what it has found before a failure is still true
+		_ = conn.SetWriteDeadline(time.Now().Add(peerPatience)) // by which the asker has given up
+		r.tell(newEncoder(conn), h)
+	})
+}
+
+func (r *Recorder) tell(out *encoder, h history) {
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
 			out.put(message{op: opNote, path: filepath.Join(dir, name), other: r.task, offset: uint64(u)})

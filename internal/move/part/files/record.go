@@ -560,11 +560,29 @@ func (r *Recorder) heard() (h history, err error) {
 	if r.remote != nil {
 		return r.remote.heard()
 	}
+	err = r.lend(func(lent history) {
+		h = lent
+		for path, d := range h.dirs {
+			h.dirs[path] = usedDir{maps.Clone(d.names), d.common, d.systems}
+		}
+	})
+	return h, err
+}
+
+// lend gives f a history whose names are the recorder's own, and which f must neither change nor keep. The recorder has its
+// program's limit on memory, so there may be no room for a copy. After a failure, f is given what was found until then.
+func (r *Recorder) lend(f func(history)) error {
 	if err := r.watchAll(); err != nil {
-		return h, err
+		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	h, err := r.heardLocked()
+	f(h)
+	return err
+}
+
+func (r *Recorder) heardLocked() (h history, err error) {
 	r.drain()
 	h.volumes, h.dirs, h.settings = r.volumes, map[string]usedDir{}, map[string][]string{}
 	for key, d := range r.dirs {
@@ -582,9 +600,13 @@ func (r *Recorder) heard() (h history, err error) {
 			maps.DeleteFunc(d.names, func(name string, u use) bool {
 				return forgotten && !u.has(changed) || isCache(path, name) || isOthersCounters(path, name, u)
 			})
+			if !systems {
+				h.dirs[path] = usedDir{d.names, common, systems}
+				continue
+			}
 			h.dirs[path] = usedDir{map[string]use{}, common, systems}
 			for name, u := range d.names {
-				if !systems || u.has(changed) {
+				if u.has(changed) {
 					h.dirs[path].names[name] = u
 				} else if isSettings(path) && name != "." && name != anyName {
 					h.settings[path] = append(h.settings[path], name)

@@ -1,8 +1,13 @@
 package files
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -16,7 +21,7 @@ import (
 // A RecorderLink reaches the recorder of another process. Its methods return what the [Recorder]'s of the same names do.
 type RecorderLink interface {
 	Identity() (RecorderIdentity, error)
-	Export() (UseRecord, error)
+	Export(to io.Writer) error
 	Import(UseRecord) error
 }
 
@@ -27,7 +32,7 @@ type RecorderIdentity struct {
 	PID, ProcFD int
 }
 
-// A UseRecord is a history, as it passes between processes.
+// A UseRecord is a history, or a piece of one, as it passes between processes.
 type UseRecord struct {
 	Volumes  Volumes
 	Dirs     map[string]DirUse
@@ -59,23 +64,72 @@ func (r *Recorder) Identity() (RecorderIdentity, error) {
 	return RecorderIdentity{Machine: r.dir, Task: r.task, Socket: r.socket, PID: os.Getpid(), ProcFD: int(r.proc.Fd())}, nil
 }
 
-// Export returns what the program has done to files so far.
-func (r *Recorder) Export() (UseRecord, error) {
-	h, err := r.heard()
-	if err != nil {
-		return UseRecord{}, err
-	}
-	record := UseRecord{Volumes: h.volumes, Dirs: map[string]DirUse{}, Settings: h.settings}
-	for path, d := range h.dirs {
-		record.Dirs[path] = DirUse{Names: d.names, Common: d.common, Systems: d.systems}
-	}
+// namesInAPiece bounds what an export allocates at once.
+const namesInAPiece = 256
+
+// Export writes what the program has done to files so far, as a gob stream of UseRecords. The first has all but the
+// directories, and each other has some names of one. The recorder hears nothing more until it returns.
+func (r *Recorder) Export(to io.Writer) error {
+	var unwritten error
+	err := r.lend(func(h history) { unwritten = h.export(to) })
+	return errors.Join(err, unwritten)
+}
+
+func (h history) export(to io.Writer) error {
+	head := UseRecord{Volumes: h.volumes, Settings: h.settings}
 	for _, m := range h.blind {
-		record.Blind = append(record.Blind, BlindMount{Mount: *m.Info, Why: m.blind.Error()})
+		head.Blind = append(head.Blind, BlindMount{Mount: *m.Info, Why: m.blind.Error()})
 	}
 	for _, m := range h.late {
-		record.Late = append(record.Late, LateMount{Mount: *m.Info, From: m.gap.from, To: m.gap.to})
+		head.Late = append(head.Late, LateMount{Mount: *m.Info, From: m.gap.from, To: m.gap.to})
 	}
-	return record, nil
+	buffer := bufio.NewWriter(to)
+	out := gob.NewEncoder(buffer)
+	if err := out.Encode(head); err != nil {
+		return err
+	}
+	names := map[string]use{}
+	for path, d := range h.dirs {
+		send := func() error {
+			defer clear(names)
+			return out.Encode(UseRecord{Dirs: map[string]DirUse{path: {Names: names, Common: d.common, Systems: d.systems}}})
+		}
+		for name, u := range d.names {
+			if len(names) == namesInAPiece {
+				if err := send(); err != nil {
+					return err
+				}
+			}
+			names[name] = u
+		}
+		if err := send(); err != nil {
+			return err
+		}
+	}
+	return buffer.Flush()
+}
+
+// readExport joins the pieces that Export has written.
+func readExport(from io.Reader) (whole UseRecord, err error) {
+	in := gob.NewDecoder(from)
+	if err := in.Decode(&whole); err != nil {
+		return whole, err
+	}
+	whole.Dirs = map[string]DirUse{}
+	for {
+		var piece UseRecord
+		if err := in.Decode(&piece); errors.Is(err, io.EOF) {
+			return whole, nil
+		} else if err != nil {
+			return whole, err
+		}
+		for path, d := range piece.Dirs {
+			if _, begun := whole.Dirs[path]; !begun {
+				whole.Dirs[path] = DirUse{Names: map[string]use{}, Common: d.Common, Systems: d.Systems}
+			}
+			maps.Copy(whole.Dirs[path].Names, d.Names)
+		}
+	}
 }
 
 // Import adds the volumes and the uses that a program has brought from another machine.
@@ -123,15 +177,16 @@ type remoteRecorder struct {
 
 func (r *remoteRecorder) heard() (history, error) {
 	h := history{dirs: map[string]usedDir{}}
-	record, err := r.link.Export()
-	if err != nil {
+	var export bytes.Buffer
+	if err := r.link.Export(&export); err != nil {
 		return h, fmt.Errorf("ask the program's supervisor which files it has used: %w", err)
+	}
+	record, err := readExport(&export)
+	if err != nil {
+		return h, fmt.Errorf("read which files the program has used: %w", err)
 	}
 	h.volumes, h.settings = record.Volumes, record.Settings
 	for path, d := range record.Dirs {
-		if d.Names == nil { // an empty map arrives as nil, and the sender adds to it
-			d.Names = map[string]use{}
-		}
 		h.dirs[path] = usedDir{names: d.Names, common: d.Common, systems: d.Systems}
 	}
 	for _, m := range record.Blind {

@@ -3,6 +3,8 @@ package files
 import (
 	"bytes"
 	"encoding/gob"
+	"fmt"
+	"maps"
 	"testing"
 )
 
@@ -16,14 +18,6 @@ func throughGob(sent UseRecord) (received UseRecord, err error) {
 	}
 	err = gob.NewDecoder(&wire).Decode(&received)
 	return received, err
-}
-
-func (l gobLink) Export() (UseRecord, error) {
-	record, err := l.Recorder.Export()
-	if err != nil {
-		return record, err
-	}
-	return throughGob(record)
 }
 
 func (l gobLink) Import(sent UseRecord) error {
@@ -52,5 +46,25 @@ func TestAMoverInAnotherProcessCarriesWhatTheRecorderHasHeard(t *testing.T) {
 		must(t, carry(t, remote(p.at), remote(to)))
 		p.at = to
 		p.expect(machine, "not\377text", "mine", "volume/unopened", "kept")
+	}
+}
+
+func TestAnExportInPiecesHasEveryName(t *testing.T) {
+	h := history{dirs: map[string]usedDir{}}
+	for _, count := range []int{0, 1, namesInAPiece, namesInAPiece + 1, 3 * namesInAPiece} {
+		d := usedDir{names: map[string]use{}, common: count%2 == 1}
+		for i := range count {
+			d.names[fmt.Sprint(count, "-", i)] = read | use(i)&changed
+		}
+		h.dirs[fmt.Sprint("/", count)] = d
+	}
+	var export bytes.Buffer
+	must(t, h.export(&export))
+	record, err := readExport(&export)
+	must(t, err)
+	if !maps.EqualFunc(h.dirs, record.Dirs, func(sent usedDir, got DirUse) bool {
+		return maps.Equal(sent.names, got.Names) && sent.common == got.Common
+	}) {
+		t.Errorf("it became %v", record.Dirs)
 	}
 }
