@@ -18,8 +18,9 @@ Every earlier group of fixes refused something ordinary, so two tools now compar
 | Memory | aa4a73ef, e1e062f9 | Workers that share written pages of a private file: the dry run said live, and every move aborted. Fixed. | Some 25 kinds of forked and sparse memory. A family that forks, writes, drops and remaps at random, through 16 moves. |
 | Attributes; unnamed and mapped files | e1e062f9 | Nothing | 29 tasks from XFS to btrfs and back; the same on ext4 |
 | Shared storage | e1e062f9, 3e919eea | Only that the question to a file server changes the time of the task's directory | Unsynced and mapped writes on a share, and with either host as the file server. The share was bindfs. |
-| The mover's own process | 3e919eea, 5a0b6ed3 | **A dry run still kills a program near its limit on memory**, if it has used many files | 75 movers killed or paused at random, at either end, in live and cold moves of a program and a container |
+| The mover's own process | 3e919eea, 5a0b6ed3 | **A dry run still kills a program near its limit on memory**, if it has used many files. Fixed in 69a6b2b1, which holds with 8 MiB to spare too. | 75 movers killed or paused at random, at either end, in live and cold moves of a program and a container |
 | Moves to and from 0.6, and of programs that it started | 3e919eea, 5a0b6ed3 | **The first move of a program that 0.6 started loses mapped writes**, though every node is upgraded. It also changes Unix connections' names, and `PR_THP_DISABLE_EXCEPT_ADVISED`. | 24 of 27 tasks with a host of 0.6: two were refused unharmed, and one got other names for its connections. 25 of 27 that 0.6 started. |
+| Ordinary programs | 3e919eea, 5a0b6ed3, 69a6b2b1 | Nothing | 18 rows of the census. MinIO now moves, and uWSGI stays at 36 MiB where 0.6 took it from 34 to 94. Some 75 of the small tasks; the runs ended before the rest. |
 | A record of requests, by `tests/checker`, seed 70113 | 5a0b6ed3 | Nothing; but see below | 20,256 calls, 3,267 moves and 188,838 messages |
 | `holds-saved-writes-under-faults`, seed 70114 | 5a0b6ed3 | Nothing; but see below | 23,011 confirmed writes, 41 commits and 50 aborts, under 51 faults |
 
