@@ -22,6 +22,7 @@ Every earlier group of fixes refused something ordinary, so two tools now compar
 | Moves to and from 0.6, and of programs that it started | 3e919eea, 5a0b6ed3 | **The first move of a program that 0.6 started loses mapped writes**, though every node is upgraded. It also changes Unix connections' names, and `PR_THP_DISABLE_EXCEPT_ADVISED`. | 24 of 27 tasks with a host of 0.6: two were refused unharmed, and one got other names for its connections. 25 of 27 that 0.6 started. |
 | Ordinary programs | 3e919eea, 5a0b6ed3, 69a6b2b1 | Nothing | 18 rows of the census. MinIO now moves, and uWSGI stays at 36 MiB where 0.6 took it from 34 to 94. Some 75 of the small tasks; the runs ended before the rest. |
 | A record of requests, by `tests/checker`, seed 70113 | 5a0b6ed3 | Nothing; but see below | 20,256 calls, 3,267 moves and 188,838 messages |
+| The same after the last fix, seed 70231, for 40 s | 69a6b2b1 | Nothing | 10335 calls, 2159 moves, 133878 messages |
 | `holds-saved-writes-under-faults`, seed 70114 | 5a0b6ed3 | Nothing; but see below | 23,011 confirmed writes, 41 commits and 50 aborts, under 51 faults |
 
 **Both losses came from reading what had stayed in the supervisor.**
