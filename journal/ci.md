@@ -36,9 +36,9 @@ The first guess at the second fault was two moves with no step between them. Tha
 |---|---|---|
 | How to split `go test ./...` | `go test -run` for each shard links the binary again each time. `go test -c ./...` refuses packages that share a last element, and skips `go test`'s own vet. | `go test -exec` hands each binary to the queue instead of running it. The binary lists its tests, and a job fails unless each of them has a verdict. So no list of tests is kept by hand. |
 | Where builds run | A first stage leaves most cores idle, since one build keeps only two to four busy once the libraries are cached. | On all cores under `SCHED_IDLE`, beside the scripts. Linux groups by session, so the session's nice value is lowered too. Audits start only once every build has ended. |
-| A job's disk | A tmpfs changes what the tests of files see. An image on the machine's disk still shares its writeback. | ext4 on a loop device over a tmpfs. It takes about 40 ms to make. |
+| A job's disk | A tmpfs changes what the tests of files see. An image on the machine's disk still shares its writeback. | ext4 on a loop device over a tmpfs. A job with no work takes about 0.1 s, with its disk. |
 | A job's network | Its own namespace, or the machine's | The machine's, as before. Local clusters already take random parts of 127.0.0.0/8, and scripts make their own namespaces. |
-| How many jobs share four cores | One, as before, or a fixed number | By the cores that each used when `.ci/times` was recorded: three that use under one core, and one that uses over two. Listed scripts share by three, which is how they were admitted. |
+| How many jobs share four cores | One, as before, or a fixed number | By the cores that each used when `.ci/times` was recorded: a job counts for 1.5 times that, in half cores, and for at least one. So up to four share a set. The scripts were admitted at up to seven on eight busy cores. |
 | How a wide job gets its cores | Waiting until enough are free starves it. A stage for such jobs wastes its tail. | It reserves the sets that will be free soonest, and only jobs that should end before then may use them. |
 
 A set-up that fails must not pass for a script's verdict, since an open bug's script is expected to exit 1. The old runner looked for `unshare:` in the output. Now the namespace's shell writes to a pipe just before it starts the job.
@@ -46,3 +46,35 @@ A set-up that fails must not pass for a script's verdict, since an open bug's sc
 `tests/releases` keeps each release's binary by its commit. Four builds took 73 s on four busy cores, and now take 0.2 s.
 
 **What isolation found.** Three tests had leaned on the machine's PID namespace. They are in [flaky-tests.md](flaky-tests.md#tests-in-namespaces-of-their-own).
+
+### Its first runs
+
+All had the 32 cores nearly to themselves, with Go's cache warm for the libraries.
+
+| Run | Jobs | Time | Failures | What it showed |
+|---|---|---|---|---|
+| Three slots to a set, with times guessed from the staged run | 1,231 | 728 s | 14 | The race detector's jobs took two to three times their guesses. A job that was overdue counted as ending at any moment, so the sets that were reserved for the audits beside it stood idle. From 250 to 450 s, seven jobs started. |
+| Eight slots, measured times, and a quarter more for an overdue job | 1,264 | 839 s | 3 | Until 700 s the slots were 96% full. The rest was one new test, which had no recorded time, started late, and took 333 s to fail. |
+| The same, with that test mended and the times recorded again | 1,279 | 742 s | 0 | |
+
+**So the aim of 12 minutes was missed, by 22 s.** Five passes in a row, a run beside busy loops, and whole runs on a fresh machine, on two cores and without root were not tried.
+
+The order has no more to give. The second run's work, in seconds of one set of eight:
+
+| Tests | Audits and the record checker | Scripts | Race detector | Containers' tests with a recent runc | Fuzzing | The rest |
+|---|---|---|---|---|---|---|
+| 1,289 | 1,262 | 1,450 | 719 | 428 | 180 | 399 |
+
+The jobs themselves used about 13,000 core-seconds, or 400 s of the machine. What is left to try:
+
+- **Smaller shares.** Quarter cores, and 4/3 of a job's use instead of 1.5, should save about a minute. That is arithmetic. It was not merged, since no whole run was left to show that timed tests bear it.
+- **The race detector's build first.** At idle priority beside full sets it got 2.5 cores and took 186 s, against 81 s in the first run. Its longest tests then take 180 s more.
+- The audits hold 8 or 16 cores and use 2 to 5. We left those alone, since their deadlines have broken on fewer.
+
+Two worries came to nothing. In the first run, up to 24% of the time was stolen for 100 s, and no job failed for that. In samples every 3 s of its last four minutes, at most 17 fanotify descriptors were open, against 128 groups.
+A script that names that limit in its output now fails anyway, unless the limit is its subject.
+
+### The other scripts
+
+`.ci/run scripts` plays every script through the same queue. One that is on no list gets a set to itself, since it was never admitted to crowded cores. The step first makes the old stores that three of them restore, which takes 11 minutes.
+**It has not been run whole,** so we do not know how long it takes, or which scripts mind their new disks. None has been folded into a table.

@@ -191,3 +191,15 @@ Eight other builds and test runs shared that run's machine. We saw a load of 200
 | `TestADrainOutlivesItsLeader` | The test was wrong. It let the store place 200 tasks on four hosts, and expected 100 in one rack. It found 67, which is a third: the store rightly passes over a host that has been slow to answer. All 67 moved, and each was reported once. | It creates 50 on each host by name. Its checks are the same. |
 | `TestHostsAreCordonedAndRetired` | `perch status` exited 1, because both routers were catching up with a new leader. The store was in its third term, though the test plays no fault, and the test took 15 s. A leader hands over when its syncs take 2 s, and a hundred other stores shared that disk. That is the likely cause, and is not proved. What `perch up` wrote was only the test's log of its expected ending. | Each test now has its own disk. The test is unchanged. |
 | `TestAListSaysOfEachTaskWhatAGetDoes`, under the race detector | Starved. Its host left four datagrams unanswered for 1.5 s, so the store refused to create tasks there, as it should. In that step a package that takes 1 s alone took 164 s. | The race detector's jobs now have their own share of the cores. The test is unchanged. |
+
+## The queue's first two runs
+
+They had 17 failures. Only one came by chance.
+
+| Jobs | Cause |
+|---|---|
+| Ten scripts of Podman, and `TestStateIsCarried` | A fault in the product, minutes old: the new comparison of a restored task's registers gave up with "it was sent SIGCONT in its freeze". |
+| Two new tests of processor settings | They skip on this processor, and were not in `.ci/may-skip`. |
+| `TestAFreezeWaitsForTheLastRealProbe` | The queue's fault. It put a checksum in each test binary's name, and Linux keeps 15 bytes of a process's name, by which the test finds itself. Binaries now have the names that `go test` gives them. |
+| `TestATaskOutlivesItsMoversDeathAtEveryStep`, under both runcs | It was new, and its case `podman-cold` failed in both. It passed in the next run, with the fixes that came between. |
+| `TestCRIULeavesNothingOfAContainerThatWaitedForItsLock` | The test was wrong. It looked for its container's process by name just after "ready", when the shell executes `sleep` and has another name for a moment. It now waits for the name. |
