@@ -21,6 +21,8 @@ import (
 
 // Options are the choices that a scenario leaves open. The zero value runs quietly on this machine.
 type Options struct {
+	// Containers is for a scenario of those.
+	Containers containers.Options
 	// Keep, unless empty, is a new or empty directory for the run's logs, disks and history.
 	Keep string
 	// Profiles, unless empty, is a directory for CPU profiles.
@@ -51,10 +53,12 @@ type Report struct {
 	Queues    *Queues    `json:"queues,omitempty"`
 	HostDrops node.Drops `json:"host_drops,omitempty"`
 	// SlowestHostRestart is in seconds, from a killed host's new start until it had registered.
-	SlowestHostRestart float64           `json:"slowest_host_restart_s,omitempty"`
-	Samples            []Sample          `json:"samples,omitempty"`
-	Machines           []MachineInfo     `json:"machines,omitempty"`
-	Containers         *containers.Costs `json:"containers,omitempty"`
+	SlowestHostRestart float64             `json:"slowest_host_restart_s,omitempty"`
+	Samples            []Sample            `json:"samples,omitempty"`
+	Machines           []MachineInfo       `json:"machines,omitempty"`
+	Containers         *containers.Costs   `json:"containers,omitempty"`
+	MoveCPU            *containers.MoveCPU `json:"move_cpu,omitempty"`
+	Floor              *containers.Floor   `json:"floor,omitempty"`
 }
 
 // Step is one part of the warm-up.

@@ -103,6 +103,12 @@ func (o *outputs) write(out io.Writer, r *Report) error {
 	if len(r.HostDrops) > 0 {
 		_, _ = fmt.Fprintf(out, "hosts dropped %s\n", strings.TrimPrefix(fmt.Sprint(r.HostDrops), "map"))
 	}
+	if r.Floor != nil {
+		r.Floor.WriteSummary(out)
+	}
+	if r.MoveCPU != nil {
+		r.MoveCPU.WriteSummary(out)
+	}
 	if r.Containers != nil {
 		r.Containers.WriteSummary(out)
 	}
@@ -169,7 +175,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 		return out.write(cmd.OutOrStdout(), report)
 	})
 	out.addFlags(cmd)
-	rack.add(cmd)
+	rack.add(cmd, &options.Containers)
 	flags := cmd.Flags()
 	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
 	flags.BoolVar(&noEvents, "no-events", false, "play the traffic alone, which gives the machine's floor")

@@ -20,13 +20,15 @@ type containerFlags struct {
 	interrupt string
 }
 
-func (f *containerFlags) add(cmd *cobra.Command) {
+func (f *containerFlags) add(cmd *cobra.Command, options *containers.Options) {
+	cmd.Flags().IntVar(&options.SourceCores, "source-cores", 0, "give each host that containers leave `N` cores of its own, and all else the others")
+	cmd.Flags().StringVar(&options.Perch, "node-binary", "", "run containers' nodes from this perch `file`, such as an earlier release's")
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply containers' counts, sizes and rates by this `fraction`")
 	cmd.Flags().StringVar(&f.interrupt, "interrupt", "", "kill this `node`, target or leader, while the largest container is being copied")
 }
 
 func (f *containerFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (err error) {
-	unfit, kind := []string{"scale", "interrupt"}, "without"
+	unfit, kind := []string{"scale", "interrupt", "source-cores", "node-binary"}, "without"
 	if s.Containers != nil {
 		unfit, kind = []string{"plot", "random-faults", "sample", "profile", "workers", "dedicated", "batch"}, "of"
 	}
@@ -51,7 +53,8 @@ func (f *containerFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (err er
 func runContainers(ctx context.Context, s *scenario.Scenario, options Options) (*Report, error) {
 	var mu sync.Mutex
 	began := time.Now()
-	verdict, costs, err := containers.Run(ctx, s, options.Keep, func(format string, args ...any) {
+	options.Containers.Keep = options.Keep
+	result, err := containers.Run(ctx, s, options.Containers, func(format string, args ...any) {
 		mu.Lock()
 		defer mu.Unlock()
 		if options.Progress != nil {
@@ -61,5 +64,5 @@ func runContainers(ctx context.Context, s *scenario.Scenario, options Options) (
 	if err != nil {
 		return nil, err
 	}
-	return &Report{Report: verdict, Containers: costs}, nil
+	return &Report{Report: result.Verdict, Containers: result.Costs, MoveCPU: result.MoveCPU, Floor: result.Floor}, nil
 }

@@ -34,6 +34,8 @@ type Machine struct {
 	Unified bool
 	// OwnNetwork gives it a network namespace, with only a loopback device.
 	OwnNetwork bool
+	// Cores are all that its processes may run on. With none, they have those of this process.
+	Cores Cores
 	// Init is the id of its first process.
 	Init  int
 	power *exec.Cmd
@@ -107,6 +109,9 @@ func (m *Machine) Boot() error {
 		if !m.Unified {
 			script += fmt.Sprintf("\nmkdir %s; mount -t %s none %[1]s", c.Mount, kind)
 		}
+	}
+	if err := m.confine(); err != nil {
+		return err
 	}
 	// The shell collects orphans while it waits for cat, which ends with this process.
 	script += "\ncd /; mount --make-rshared /; echo $pid; cat; exit"

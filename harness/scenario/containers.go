@@ -12,10 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// Limits on a scenario of containers, whose machines share one kernel.
+// Limits on a scenario of containers.
 const (
-	maxMachines    = 100
-	maxContainers  = 1000
+	maxMachines    = 1000
+	maxContainers  = 50_000
 	maxConnections = 1000
 	minData        = 1 << 20
 	maxData        = 1 << 40
@@ -129,13 +129,18 @@ func (s *Scenario) readContainers(top section) {
 		top.fail("fleet", "containers take neither processes nor cache_entries")
 	case s.Traffic.Streams != nil || s.Traffic.PeersPerHost != 0:
 		top.fail("traffic", "containers take only zipf")
-	case top.has("moves") || top.has("network"):
-		top.fail("containers", "they take neither moves nor network")
+	case top.has("moves") || s.Network != (Network{Delay: s.Network.Delay}):
+		top.fail("containers", "they take no moves, and of network only delay")
 	}
+	drained := false
 	for _, e := range s.Events {
-		if d := e.Drain; len(s.Events) > 1 || d == nil || d.Rack != c.Rack || d.Then == ThenReuse {
-			top.failAt(e.Line, "containers take one event: a drain of rack %d, then keep or kill", c.Rack)
+		if e.Hog != nil {
+			continue
 		}
+		if d := e.Drain; drained || d == nil || d.Rack != c.Rack || d.Then == ThenReuse {
+			top.failAt(e.Line, "containers take one event besides hog: a drain of rack %d, then keep or kill", c.Rack)
+		}
+		drained = true
 	}
 }
 

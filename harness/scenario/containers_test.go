@@ -50,7 +50,8 @@ func TestMistakesAboutContainersAreNamed(t *testing.T) {
 	for _, c := range [][3]string{
 		{"tasks: 100", "tasks: 99", "100 containers"}, {"10Gbit", "10GB", "want a rate"}, {"8GiB", "8", "want a size"},
 		{"name: jvm", "name: ../jvm", "small letters"}, {"name: jvm", "name: node", "already"}, {"then: kill", "then: reuse", "one event"},
-		{"traffic: {zipf: 1.0}", "network: {loss: 0.1}", "neither moves nor network"}, {"program: jvm", "program: sh", "want"},
+		{"traffic: {zipf: 1.0}", "network: {loss: 0.1}", "of network only delay"}, {"program: jvm", "program: sh", "want"},
+		{"traffic: {zipf: 1.0}", "moves: {state: 1}", "no moves"}, {"events:", "events:\n  - {at: 1s, drain: {rack: 0}}", "one event"},
 	} {
 		if _, err := Parse([]byte(strings.Replace(string(text), c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gave %v", c[1], err)

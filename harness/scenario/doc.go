@@ -81,8 +81,9 @@
 //
 // # Containers
 //
-// With "containers", the tasks are real programs under containerd, which keep values of 1,000 bytes. The only event is
-// a drain of their rack, "duration" is its limit, and "traffic.zipf" skews the writes among containers and keys.
+// With "containers", the tasks are real programs under containerd, which keep values of 1,000 bytes. The events are "hog"
+// and one drain of their rack, and of "network" they take only "delay".
+// "duration" is the drain's limit, and "traffic.zipf" skews the writes among containers and keys.
 //
 //   - "rack" (default 0): Where they start.
 //   - client_hosts (default 1): Hosts that are added for their clients.

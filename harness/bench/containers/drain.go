@@ -39,6 +39,14 @@ func (r *run) byID(id addr.ID) *container {
 	return r.containers[slices.IndexFunc(r.containers, func(c *container) bool { return c.id == id })]
 }
 
+// drainEvent returns the scenario's, or nil.
+func (r *run) drainEvent() *scenario.Event {
+	if i := slices.IndexFunc(r.plan.Events, func(e scenario.Event) bool { return e.Drain != nil }); i >= 0 {
+		return &r.plan.Events[i]
+	}
+	return nil
+}
+
 // playDrain returns when it has ended, or ctx has.
 func (r *run) playDrain(ctx context.Context, d *scenario.Drain) error {
 	stopMeter, err := r.meter.start(r.site, r.containers)

@@ -57,7 +57,12 @@ type MoveCost struct {
 	// These are the writes that were answered over those that were due, in the spans of Costs' delays.
 	RateCopying float64 `json:"rate_copying"`
 	RateAfter   float64 `json:"rate_after"`
+	// Engine is left empty, since the product does not yet say which carried a move.
+	Engine Engine `json:"engine,omitempty"`
 }
+
+// An Engine is what carries a task's processes to another host, by the product's name for it.
+type Engine string
 
 // A span is a time on the traffic's clock.
 type span struct{ from, to time.Duration }
@@ -128,7 +133,7 @@ func (r *run) measure() *Costs {
 	r.countTraffic()
 	report.OK = report.Violations == judge.Violations{}
 	costs := r.timeMoves()
-	if len(r.plan.Events) == 0 {
+	if r.drainEvent() == nil {
 		return nil
 	}
 	report.DrainS = []float64{(r.drain.ended - r.drain.asked).Seconds()}
@@ -194,7 +199,7 @@ func (r *run) timeMoves() *Costs {
 			costs.RateCopying, costs.RateAfter = min(costs.RateCopying, rateCopying), min(costs.RateAfter, rateAfter)
 			costs.Moves = append(costs.Moves, MoveCost{
 				c.Name, m.From, m.To, c.memory, c.disk, m.started.Seconds(), m.ended.Seconds(), worst.due.Seconds(),
-				1000 * worst.delay().Seconds(), 1000 * c.frozen().Seconds(), rateCopying, rateAfter,
+				1000 * worst.delay().Seconds(), 1000 * c.frozen().Seconds(), rateCopying, rateAfter, "",
 			})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/harness/judge"
@@ -39,26 +40,44 @@ type run struct {
 	began      time.Time // the traffic's clock
 	meter      meter
 	drain      drain
+	cpu        cpuReadings
+	stolen     float64 // seconds, under the traffic
 	report     judge.Report
 }
 
-// Run plays a scenario, and tells say of each step. An error means that it could not. It leaves nothing but the logs in
-// keep, unless that is empty.
-func Run(ctx context.Context, s *scenario.Scenario, keep string, say func(format string, args ...any)) (_ *judge.Report, _ *Costs, err error) {
+// A Result is what a run found. Costs and MoveCPU are nil without a drain.
+type Result struct {
+	Verdict *judge.Report
+	Costs   *Costs
+	MoveCPU *MoveCPU
+	Floor   *Floor
+}
+
+// Run plays a scenario, and tells say of each step. An error means that it could not. It leaves nothing but the logs
+// that the options keep.
+func Run(ctx context.Context, s *scenario.Scenario, options Options, say func(format string, args ...any)) (_ *Result, err error) {
+	if err := fitsOneMachine(s); err != nil {
+		return nil, err
+	}
 	if os.Geteuid() != 0 {
-		return nil, nil, errors.New("containers need root")
+		return nil, errors.New("containers need root")
 	}
 	for _, tool := range []string{"containerd", "ctr", "runc", "criu", "ip", "tc", "nsenter", "unshare", "ldd"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
+	cores, release, err := reserveCores(s, options.SourceCores)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, release()) }()
 	dir, err := os.MkdirTemp("", "perch-rack")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	r := &run{site: &site{plan: scenario.NewPlan(s), dir: dir, keys: filepath.Join(dir, "cluster")}, say: say}
-	defer func() { err = errors.Join(err, r.close(keep)) }()
+	r := &run{site: &site{plan: scenario.NewPlan(s), options: options, cores: cores, dir: dir, keys: filepath.Join(dir, "cluster")}, say: say}
+	defer func() { err = errors.Join(err, r.close(options.Keep)) }()
 	for _, step := range []struct {
 		name string
 		do   func(context.Context) error
@@ -74,19 +93,32 @@ func Run(ctx context.Context, s *scenario.Scenario, keep string, say func(format
 		ctx, cancel := context.WithTimeout(ctx, hung)
 		err := step.do(ctx)
 		if cancel(); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		say("%s in %.1f s", step.name, time.Since(began).Seconds())
 		r.report.WarmupS += time.Since(began).Seconds()
 	}
 	if err := r.play(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	say("checking every value")
 	if err := r.check(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return &r.report, r.measure(), nil
+	result := &Result{Verdict: &r.report, Costs: r.measure(), Floor: r.floor()}
+	result.MoveCPU, err = r.moveCPU()
+	return result, err
+}
+
+// fitsOneMachine refuses what one kernel cannot hold.
+func fitsOneMachine(s *scenario.Scenario) error {
+	const maxContainers, maxNodes = 1000, 100
+	f := s.Fleet
+	if nodes := f.Hosts + s.Containers.ClientHosts + f.StoreReplicas + f.Routers; f.Tasks > maxContainers || nodes > maxNodes {
+		return fmt.Errorf("%s has %d containers and %d nodes, and one machine holds at most %d and %d; play a smaller scenario",
+			s.Name, f.Tasks, nodes, maxContainers, maxNodes)
+	}
+	return nil
 }
 
 func (r *run) now() time.Duration { return time.Since(r.began) }
@@ -152,14 +184,27 @@ func (r *run) play(ctx context.Context) (err error) {
 			context.AfterFunc(answers, func() { _ = s.conn.Close() })
 		}
 	}
-	for _, e := range r.plan.Events {
-		wait.For(traffic, e.At)
+	stolenBefore := processorTime().Steal
+	var hogs errgroup.Group
+	quietFor := r.plan.Containers.After
+	for i, e := range r.plan.Events {
+		if e.Hog != nil {
+			hogs.Go(func() error { return r.playHog(traffic, i, e) })
+			quietFor = max(quietFor, e.At+e.Hog.For)
+		}
+	}
+	if e := r.drainEvent(); e != nil {
+		r.readBaseline(traffic, e.At)
 		err = r.playDrain(traffic, e.Drain)
+		r.cpu.ended = r.readHosts()
+		quietFor = r.plan.Containers.After
 	}
 	if err == nil {
-		wait.For(traffic, r.plan.Containers.After)
+		wait.For(traffic, quietFor)
 	}
 	stop()
+	r.stolen = processorTime().Steal - stolenBefore
+	err = errors.Join(err, hogs.Wait())
 	defer time.AfterFunc(lastAnswers, giveUp).Stop()
 	streams.Wait()
 	return cmp.Or(ctx.Err(), err)

@@ -40,12 +40,15 @@ type machine struct {
 	name    string
 	locator addr.Locator
 	off     atomic.Bool
+	cpu     cpuClock
 }
 
 // A site is a cluster whose machines are joined by a switch.
 type site struct {
 	transport.Network // but for Dial
 	plan              *scenario.Plan
+	options           Options
+	cores             division
 	dir, keys         string
 	hub               *machine // the switch
 	all               []*machine
@@ -73,7 +76,7 @@ func each[T any](ctx context.Context, limit int, all []T, f func(context.Context
 
 // boot makes the machines and their network.
 func (s *site) boot(ctx context.Context) error {
-	perch, err := os.Executable()
+	perch, err := s.options.nodeBinary()
 	add := func(role string, n int) []*machine {
 		for i := range n {
 			m := &machine{name: fmt.Sprint(role, "-", i)}
@@ -91,6 +94,7 @@ func (s *site) boot(ctx context.Context) error {
 		s.all = nil
 		return err
 	}
+	s.assignCores()
 	if err := each(ctx, -1, s.all, func(_ context.Context, m *machine) error {
 		m.OwnNetwork = true
 		return m.Boot()
@@ -115,11 +119,22 @@ func (m *machine) configure(ctx context.Context, script string, args ...any) err
 // plugIn gives a machine its link. Each end has a queue of 5 ms, and may send 1 ms of it at once.
 func (s *site) plugIn(ctx context.Context, m *machine) error {
 	link := s.plan.Containers.Link
-	limit := fmt.Sprintf("root tbf rate %.0fbit burst %.0f latency 5ms", link, max(link/8000, 128<<10))
-	if err := s.hub.configure(ctx, "ip link add %s up master bridge type veth peer name eth0 netns %d; tc qdisc add dev %[1]s %[3]s", m.name, m.Init, limit); err != nil {
+	limit := fmt.Sprintf("tbf rate %.0fbit burst %.0f latency 5ms", link, max(link/8000, 128<<10))
+	if err := s.hub.configure(ctx, "ip link add %s up master bridge type veth peer name eth0 netns %d", m.name, m.Init); err != nil {
 		return err
 	}
-	return m.configure(ctx, "ip address add %v/24 dev eth0; ip link set eth0 up; tc qdisc add dev eth0 %s", m.locator.AddrPort().Addr(), limit)
+	place := "root"
+	if delay := s.plan.Network.Delay; delay > 0 {
+		// Each packet leaves the switch once, so this is the delay one way. The queue is long enough never to drop.
+		place = "parent 1:1"
+		if err := s.hub.configure(ctx, "tc qdisc add dev %s root handle 1: netem delay %dus limit 1000000", m.name, delay.Microseconds()); err != nil {
+			return fmt.Errorf("network.delay needs a kernel with netem (sch_netem); load that, or leave the delay out: %w", err)
+		}
+	}
+	if err := s.hub.configure(ctx, "tc qdisc add dev %s %s %s", m.name, place, limit); err != nil {
+		return err
+	}
+	return m.configure(ctx, "ip address add %v/24 dev eth0; ip link set eth0 up; tc qdisc add dev eth0 root %s", m.locator.AddrPort().Addr(), limit)
 }
 
 // switchOff is silent: the cable goes first.
@@ -127,7 +142,9 @@ func (s *site) switchOff(ctx context.Context, m *machine) error {
 	if m.off.Swap(true) {
 		return nil
 	}
-	return errors.Join(s.hub.configure(ctx, "ip link set %s down", m.name), m.CutPower(ctx))
+	unplugged := s.hub.configure(ctx, "ip link set %s down", m.name)
+	m.cpu.stop(m.Machine)
+	return errors.Join(unplugged, m.CutPower(ctx))
 }
 
 func (s *site) startNode(m *machine, args ...string) error {
