@@ -1,0 +1,89 @@
+package kernelstate
+
+var areaTable = table{
+	name: "vm_area_struct",
+	rules: []rule{
+		ignored("vm_start vm_end", "They are the entry's key."),
+		exceptBits("vm_flags", always(passingAreaFlags), "The mover tracks writes with two of those bits. The third notes how the area was once charged."),
+		ignored("flags __vm_flags", "They are other names for vm_flags."),
+		followed("vm_file", "mapped file", "It is what the area shows."),
+		derived("offset", "vm_pgoff __vm_anon_pgoff_lo __vm_anon_pgoff_hi",
+			"Only a file's offset means anything. It is taken at address zero, so that it is the same in areas that could merge.", areaOffset),
+		derived("special", "vm_ops vm_private_data", "An area of the kernel's is known by its name. For a file, they are its file system's.", specialArea),
+		followed("vm_policy", "mempolicy", "It is what mbind set."),
+		derived("name", "anon_name", "It is what PR_SET_VMA set.", areaName),
+		carried("anon_vma anon_vma_chain", "They lead to the pages that the process has written."),
+		ignored("vm_page_prot", "It follows from the flags, and from the tracking of writes."),
+		ignored("vm_userfaultfd_ctx", "The mover tracks writes with it. A userfaultfd of the process's own is a descriptor of unknown type."),
+		ignored("vm_mm shared detached", aMember),
+		ignored("vm_lock_seq vm_lock", aLock),
+		ignored("swap_readahead_info numab_state", statistics),
+	},
+}
+
+// passingAreaFlags are VM_UFFD_WP, VM_SOFTDIRTY and VM_ACCOUNT.
+const passingAreaFlags = 0x1000 | 0x8000000 | 0x100000
+
+var mappedFileTable = table{
+	name: "mapped file", structure: "file", shared: true,
+	rest: "No call reaches a file through its mapping. What the mapping may do is in the area's flags.",
+	rules: []rule{
+		derived("path", "", "A file is known by its name.", mappedPath),
+		followed("f_inode", "inode", "It says what kind of file this is."),
+		derived("locks", "", "A lock lasts for as long as its file is mapped.", locks),
+	},
+}
+
+func areaOffset(s scope) link {
+	const pageShift = 12
+	start, page, file := s.member("vm_start"), s.member("vm_pgoff"), s.member("vm_file")
+	return link{number: func(_ *walker, o object) uint64 {
+		if file.in(o.raw) == 0 {
+			return 0
+		}
+		return page.in(o.raw) - start.in(o.raw)>>pageShift
+	}}
+}
+
+func specialArea(s scope) link {
+	file, operations, private := s.member("vm_file"), s.member("vm_ops"), s.member("vm_private_data")
+	name := s.of("vm_special_mapping").member("name")
+	return link{text: func(w *walker, o object) []byte {
+		if file.in(o.raw) != 0 || operations.in(o.raw) == 0 {
+			return nil
+		}
+		text := w.cString(w.value(private.in(o.raw), name))
+		if len(text) == 0 {
+			w.obstacle(Unsupported, "the area is the kernel's, and has no name")
+		}
+		return text
+	}}
+}
+
+func areaName(s scope) link {
+	pointer, _ := s.optional("anon_name") // It takes CONFIG_ANON_VMA_NAME.
+	var name place
+	if pointer.Width != 0 {
+		name = s.of("anon_vma_name").member("name")
+	}
+	return link{text: func(w *walker, o object) []byte {
+		address := pointer.in(o.raw)
+		return w.once("area name", address, func() []byte { return w.cString(name.address(address)) })
+	}}
+}
+
+// mappedPath gives the name by which the process knows the file. An overlay maps the file of one of its layers.
+func mappedPath(s scope) link {
+	backing := uint64(1 << 25) // FMODE_BACKING
+	if s.kernel.release.atLeast(6, 14) {
+		backing = 1 << 24
+	}
+	mode, own, overlaid, paths := s.member("f_mode"), s.member("f_path"), s.of("backing_file").member("user_path"), newPathReader(s)
+	return link{text: func(w *walker, o object) []byte {
+		path := own.bytes(o.raw)
+		if mode.in(o.raw)&backing != 0 {
+			path = w.read(overlaid.address(o.address), len(path))
+		}
+		return paths.resolve(w, path).named(w)
+	}}
+}

@@ -1,0 +1,37 @@
+package kernelstate
+
+import "slices"
+
+var epollTable = table{
+	name: "eventpoll",
+	rules: []rule{
+		derived("watches", "rbr", "Each watch has an entry.", noteWatches),
+		carried("rdllist ovflist", "They list the watches that have an event to report. An edge must not be lost."),
+		ignored("file refs", "They lead back to the set's file, and to the sets that watch it."),
+		ignored("gen loop_check_depth", "They last for one search for loops."),
+		ignored("user init_owned", "They say whom this host charges for the watches."),
+		ignored("napi_id", "It names a queue of this host's network card."),
+	},
+}
+
+var watchTable = table{
+	name: "epitem",
+	rules: []rule{
+		identity("ffd.file", "It shows which of the process's files is watched."),
+		live("event.events", "A one-shot watch clears them when it fires."),
+		carried("rdllink next ovflist_next", "They say that the watch has an event to report."),
+		presence("ws", "It is there for EPOLLWAKEUP."),
+		ignored("ep pwqlist", aMember),
+	},
+}
+
+func noteWatches(s scope) link {
+	root := s.member("rbr.rb_root.rb_node")
+	return link{number: func(w *walker, o object) uint64 {
+		first := root.in(o.raw)
+		if first != 0 && !slices.ContainsFunc(w.epolls, func(set epollSet) bool { return set.root == first }) {
+			w.epolls = append(w.epolls, epollSet{descriptor: w.key.number, root: first})
+		}
+		return 0
+	}}
+}

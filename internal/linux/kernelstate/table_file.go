@@ -1,0 +1,137 @@
+package kernelstate
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+var descriptorTable = table{
+	name: "descriptor", structure: "file",
+	rules: []rule{
+		derived("close_on_exec", "", "It is kept in the table of descriptors.", closeOnExec),
+		derived("identity", "", "Duplicates share one file, with its offset and flags.", ownIdentity),
+		derived("path", "f_path __f_path", "A file is known by its name, if it is of a kind that has one.", descriptorPath),
+		derived("object", "private_data f_op", "What the descriptor leads to depends on its type.", descriptorObject),
+		derived("locks", "", "The inode lists every process's locks.", locks),
+		followed("f_inode", "inode", "It says what kind of file this is."),
+		followed("f_cred", "cred", "Some calls check who opened the file."),
+		followed("f_owner", "fown_struct", "It says who gets SIGIO and SIGURG."),
+		exceptBits("f_mode", always(hostFileModes), "Those bits say what this host's file system can do, or how the file came to be."),
+		live("f_pos", "Reading and writing move it."),
+		ignored("f_ep", "Watches are compared from the side of their sets."),
+		ignored("f_security", "The security modules work it out from f_cred."),
+		ignored("f_mapping f_ra", "They belong to the page cache. FMODE_RANDOM, which is compared, is the only advice that lasts."),
+		ignored("f_wb_err f_sb_err", "They are positions among the errors of this host's disk."),
+		ignored("f_pipe", "It overlays a lock, and is a position among a FIFO's writers on this host."),
+		ignored("f_count", aCount),
+	},
+}
+
+// hostFileModes are FMODE_CAN_ATOMIC_WRITE, HAS_METADATA, CREATED, CAN_ODIRECT, the two of NONOTIFY, and NOWAIT.
+const hostFileModes = 1<<7 | 1<<13 | 1<<20 | 1<<22 | 1<<25 | 1<<26 | 1<<27
+
+var inodeTable = table{
+	name: "inode",
+	rest: "The inode is the file system's. Its contents and attributes move with the task's files, or are the host's.",
+	rules: []rule{
+		exceptBits("i_mode", always(0o7777), "Only the type says anything about the descriptor."),
+		compared("i_rdev", "It says which device this is."),
+	},
+}
+
+var ownerTable = table{
+	name: "fown_struct",
+	rules: []rule{
+		derived("pid", "pid", "The process knows the owner by number.", pidAt("pid", 0)),
+		followed("cred", "cred", "It says who may be signalled."),
+		ignored("file", aMember),
+	},
+}
+
+func closeOnExec(scope) link {
+	return link{number: func(w *walker, _ object) uint64 {
+		if w.descriptor.closeOnExec {
+			return 1
+		}
+		return 0
+	}}
+}
+
+func isSocket(mode uint64) bool { return mode&unix.S_IFMT == unix.S_IFSOCK }
+
+// A fileTyper tells what kind of file a struct file is.
+type fileTyper struct{ inode, mode, device, superblock, magic place }
+
+func newFileTyper(file scope) fileTyper {
+	inode := file.of("inode")
+	return fileTyper{
+		file.member("f_inode"), inode.member("i_mode"), inode.member("i_rdev"), inode.member("i_sb"), file.of("super_block").member("s_magic"),
+	}
+}
+
+// of returns the type in the file's mode, and the magic number of its file system.
+func (t fileTyper) of(w *walker, file object) (format, magic uint64) {
+	inode := t.inode.in(file.raw)
+	return w.value(inode, t.mode) & unix.S_IFMT, w.value(w.value(inode, t.superblock), t.magic)
+}
+
+func descriptorPath(s scope) link {
+	at, typer, paths := s.member("f_path"), newFileTyper(s), newPathReader(s)
+	return link{text: func(w *walker, o object) []byte {
+		if _, magic := typer.of(w, o); magic == unix.SOCKFS_MAGIC || magic == unix.PIPEFS_MAGIC || magic == unix.ANON_INODE_FS_MAGIC {
+			return nil
+		}
+		return paths.resolve(w, at.bytes(o.raw)).named(w)
+	}}
+}
+
+func descriptorObject(s scope) link {
+	const writable, memoryDevices, minorBits = 2, 1, 20
+	private, path, mode, flags := s.member("private_data"), s.member("f_path"), s.member("f_mode"), s.member("f_flags")
+	typer, paths, socket, pipe := newFileTyper(s), newPathReader(s), s.layout("socket"), s.layout("pipe_inode_info")
+	anonymous := map[string]*layout{
+		"[eventfd]": s.layout("eventfd_ctx"), "[eventpoll]": s.layout("eventpoll"),
+		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"),
+	}
+	return link{children: func(w *walker, o object) {
+		address := private.in(o.raw)
+		switch format, magic := typer.of(w, o); {
+		case flags.in(o.raw)&unix.O_PATH != 0 && magic != unix.SOCKFS_MAGIC && magic != unix.PIPEFS_MAGIC && magic != unix.ANON_INODE_FS_MAGIC:
+			// It is only a name.
+		case magic == unix.SOCKFS_MAGIC && address != 0:
+			w.child(socket, address)
+		case format == unix.S_IFIFO && address != 0:
+			w.child(pipe, address)
+		case magic == unix.ANON_INODE_FS_MAGIC:
+			name := string(paths.resolve(w, path.bytes(o.raw)).name)
+			if anonymous[name] == nil || address == 0 {
+				w.obstacle(Unsupported, "no table describes a descriptor of type "+name)
+				return
+			}
+			w.child(anonymous[name], address)
+		case format == unix.S_IFCHR && address == 0 && w.value(typer.inode.in(o.raw), typer.device)>>minorBits == memoryDevices:
+			// /dev/null and its like keep nothing.
+		case (format == unix.S_IFREG || format == unix.S_IFDIR) && (storesFiles(magic) || showsKernel(magic) && mode.in(o.raw)&writable == 0):
+			// The file system keeps only what it can work out again from the name and the offset.
+		default:
+			w.obstacle(Unsupported, fmt.Sprintf("no table describes a file of type %#o on a file system of type %#x", format, magic))
+		}
+	}}
+}
+
+func storesFiles(magic uint64) bool {
+	const zfs = 0x2fc12fc1
+	switch magic {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, unix.TMPFS_MAGIC,
+		unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.NFS_SUPER_MAGIC,
+		unix.CEPH_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
+// showsKernel is for file systems in which writing to a file can leave state in it, as a trigger for pressure does.
+func showsKernel(magic uint64) bool {
+	return magic == unix.PROC_SUPER_MAGIC || magic == unix.SYSFS_MAGIC || magic == unix.CGROUP_SUPER_MAGIC || magic == unix.CGROUP2_SUPER_MAGIC
+}

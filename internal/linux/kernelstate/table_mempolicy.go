@@ -1,0 +1,3 @@
+package kernelstate
+
+var mempolicyTable = table{name: "mempolicy", shared: true, rules: []rule{ignored("refcnt", aCount)}}

@@ -1,0 +1,50 @@
+package kernelstate
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+var socketTable = table{
+	name: "socket",
+	rules: []rule{
+		derived("sk", "sk ops", "The protocol says which structure this is.", protocolState),
+		exceptBits("flags", always(1<<0|1<<1|1<<2), "Those bits note that a caller has had to wait for room or data."),
+		derived("connected", "state", "SS_CONNECTING lasts until the next call of connect, which a program need not make.", socketConnected),
+		ignored("wq.flags", "They note that a caller has had to wait for room or data."),
+		presence("wq.fasync_list", "It is there for O_ASYNC. The file has the owner."),
+		ignored("file", aMember),
+	},
+}
+
+func socketConnected(s scope) link {
+	const unconnected = 1
+	state := s.member("state")
+	return link{stream: liveStream, number: func(_ *walker, o object) uint64 { return min(state.in(o.raw)-unconnected, 1) }}
+}
+
+func protocolState(s scope) link {
+	sock := s.of("sock")
+	pointer, size := s.member("sk"), sock.size()
+	family, kind, protocol := sock.member("__sk_common.skc_family"), sock.member("sk_type"), sock.member("sk_protocol")
+	tcp, tcp6, udp, udp6, local := s.layout("tcp_sock"), s.layout("tcp6_sock"), s.layout("udp_sock"), s.layout("udp6_sock"), s.layout("unix_sock")
+	return link{children: func(w *walker, o object) {
+		address := pointer.in(o.raw)
+		raw := w.read(address, size)
+		switch found := [...]uint64{family.in(raw), kind.in(raw), protocol.in(raw)}; {
+		case found == [...]uint64{unix.AF_INET6, unix.SOCK_STREAM, unix.IPPROTO_TCP}:
+			w.child(tcp6, address)
+		case found == [...]uint64{unix.AF_INET, unix.SOCK_STREAM, unix.IPPROTO_TCP}:
+			w.child(tcp, address)
+		case found == [...]uint64{unix.AF_INET6, unix.SOCK_DGRAM, unix.IPPROTO_UDP}:
+			w.child(udp6, address)
+		case found == [...]uint64{unix.AF_INET, unix.SOCK_DGRAM, unix.IPPROTO_UDP}:
+			w.child(udp, address)
+		case found[0] == unix.AF_UNIX:
+			w.child(local, address)
+		default:
+			w.obstacle(Unsupported, fmt.Sprintf("no table describes a socket of family %d, type %d and protocol %d", found[0], found[1], found[2]))
+		}
+	}}
+}

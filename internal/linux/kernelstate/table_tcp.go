@@ -1,0 +1,70 @@
+package kernelstate
+
+import "bytes"
+
+const relearned = "They are TCP's estimates of the path and its timers, which a restored connection learns again."
+
+var connectionTable = table{
+	name: "inet_connection_sock",
+	rules: []rule{
+		derived("congestion_control", "icsk_ca_ops", "An algorithm is known by its name.", congestionControl),
+		carried("icsk_accept_queue.rskq_accept_head icsk_accept_queue.rskq_accept_tail icsk_accept_queue.qlen icsk_accept_queue.young "+
+			"icsk_accept_queue.fastopenq.rskq_rst_head icsk_accept_queue.fastopenq.rskq_rst_tail icsk_accept_queue.fastopenq.qlen",
+			"They are the connections that have no descriptor yet."),
+		ignored("icsk_accept_queue.synflood_warned", "It only keeps a warning from being logged twice."),
+		ignored("icsk_bind_hash icsk_bind2_hash unhashed_state", aMember),
+		ignored("icsk_af_ops icsk_sync_mss", "They follow from the addresses."),
+		ignored("icsk_timeout icsk_retransmit_timer icsk_delack_timer icsk_keepalive_timer mptcp_tout_timer icsk_rto icsk_pmtu_cookie "+
+			"icsk_ca_state icsk_ca_initialized icsk_ca_priv icsk_retransmits icsk_pending icsk_backoff icsk_probes_out icsk_ack icsk_mtup "+
+			"icsk_probes_tstamp", relearned),
+		ignored("icsk_ca_setsockopt icsk_ca_dst_locked", "They say who chose the algorithm, which is compared."),
+	},
+}
+
+var tcp6Table = table{name: "tcp6_sock"}
+
+var tcpTable = table{
+	name: "tcp_sock",
+	rules: []rule{
+		live("copied_seq rcv_nxt snd_una write_seq urg_data", "They move with the data."),
+		live("repair", "The copy's sockets are made in repair mode, and must have left it before they run."),
+		exceptBits("nonagle", always(4), "TCP_NAGLE_PUSH lasts until the next packet."),
+		ignored("inet_conn.icsk_inet.sk.sk_receive_queue.qlen", "It counts packets, whose bounds do not matter in a stream."),
+		carried("snd_nxt snd_wnd snd_wl1 max_window rcv_wnd rcv_wup rcv_mwnd_seq window_clamp snd_up urg_seq out_of_order_queue",
+			"They are the windows, and what is in flight. Repair mode sets them, and its first probe changes them."),
+		carried("tsoffset", "It is relative to the host's clock. The timestamps that it gives must not go back."),
+		ignored("repair_queue", "It matters only in repair mode."),
+		ignored("af_specific", "It follows from the addresses."),
+		ignored("rx_opt.ts_recent_stamp rx_opt.ts_recent rx_opt.rcv_tsval rx_opt.rcv_tsecr rx_opt.saw_tstamp rx_opt.dsack rx_opt.num_sacks "+
+			"rx_opt.saw_unknown rx_opt.accecn", "They are from the last packets."),
+		ignored("ecn_flags syn_ect_snt syn_ect_rcv accecn_fail_mode saw_accecn_opt accecn_opt_tstamp accecn_opt_sent_w_dsack accecn_minlen "+
+			"est_ecnfield accecn_opt_demand prev_ecnfield received_ce_pending received_ce received_ecn_bytes delivered_ecn_bytes",
+			"Repair mode cannot turn ECN on. A connection without it sees congestion as loss, and stays right."),
+		ignored("fastopen_client_fail syn_data syn_fastopen syn_fastopen_exp syn_fastopen_ch syn_data_acked syn_fastopen_child",
+			"They record how the handshake went."),
+		ignored("rcv_ssthresh reordering gso_segs rtx_skip_used retransmit_skb_hint lost_skb_hint lost_cnt_hint mss_cache snd_cwnd prr_out lost_out "+
+			"sacked_out tcp_header_len scaling_ratio is_sack_reneg is_cwnd_limited rto_rep_cnt tlp_high_seq rttvar_us retrans_out advmss "+
+			"snd_ssthresh rtt_min first_tx_mstamp delivered_mstamp snd_sml pushed_seq lsndtime mdev_us rtt_seq max_packets_out "+
+			"cwnd_usage_seq rate_delivered rate_interval_us tcp_wstamp_ns tsorted_sent_queue highest_sack rate_app_limited final_rto "+
+			"drop_wait pred_flags tcp_clock_cache tcp_mstamp srtt_us packets_out app_limited rcv_tstamp rcv_rtt_last_tsecr pkts_acked_ewma "+
+			"rcv_collapse_credit rcv_rtt_est rcvq_space compressed_ack_rcv_nxt rack compressed_ack dup_ack_counter tlp_retrans frto "+
+			"orphan_restart mdev_max_us snd_cwnd_cnt snd_cwnd_used snd_cwnd_stamp prior_cwnd prr_delivered last_oow_ack_time "+
+			"pacing_timer compressed_ack_timer ooo_last_skb duplicate_sack selective_acks recv_sack_cache prior_ssthresh high_seq "+
+			"retrans_stamp undo_marker undo_retrans mtu_info rto_rep_stamp rto_rtt_cutoff rto_rep_seq rto_stamp orphan_stamp mtu_probe "+
+			"keepalive_drop_tstamp timer_put_off", relearned),
+		ignored("lost delivered delivered_ce bytes_acked bytes_sent data_segs_out chrono_type chrono_start chrono_stat segs_in segs_out "+
+			"split_skbs bytes_received data_segs_in dsack_dups late_drops reord_seen bytes_retrans total_retrans total_rto "+
+			"total_rto_recoveries total_rto_time timeout_rehash rcv_ooopack plb_rehash sack_revisits keepalive_late_drops", statistics),
+		ignored("tsq_node timer_node", aMember),
+	},
+}
+
+func congestionControl(s scope) link {
+	pointer, name := s.member("icsk_ca_ops"), s.of("tcp_congestion_ops").member("name")
+	return link{text: func(w *walker, o object) []byte {
+		address := pointer.in(o.raw)
+		return w.once("congestion control", address, func() []byte {
+			return bytes.TrimRight(w.read(name.address(address), int(name.Width/8)), "\x00")
+		})
+	}}
+}

@@ -1,0 +1,236 @@
+package kernelstate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// maxDepth and maxListLength end a walk through structures that were freed or changed while it read them.
+	maxDepth      = 128
+	maxListLength = 1 << 16
+)
+
+// An object is a copy of a kernel structure.
+type object struct {
+	address uint64
+	raw     []byte
+}
+
+// A walker writes a snapshot's records, following links depth first.
+type walker struct {
+	memory *memory
+	out    *Snapshot
+	leader object // the process's first thread
+	// pidNamespace is the process's own, and pidLevel is how deeply that is nested.
+	pidNamespace, pidLevel uint64
+
+	key  key     // of the entry that is being written
+	path []*link // from that entry to what is being written
+
+	identities map[uint64]uint64
+	records    map[memo][streams]span // of shared structures
+	texts      map[memo][]byte
+	paths      map[[2]uint64]resolvedPath
+	// epolls are the sets that descriptors have led to, whose watches are still to be written.
+	epolls []epollSet
+	// descriptor is the file that the entry is of, if it is of one.
+	descriptor openFile
+}
+
+// A memo is the key of something that is worked out once for each snapshot.
+type memo struct {
+	by      any
+	address uint64
+}
+
+func newWalker(m *memory) *walker {
+	return &walker{
+		memory: m, identities: map[uint64]uint64{}, records: map[memo][streams]span{},
+		texts: map[memo][]byte{}, paths: map[[2]uint64]resolvedPath{},
+	}
+}
+
+func (w *walker) reset(out *Snapshot) {
+	w.out, w.key, w.epolls = out, key{}, w.epolls[:0]
+	w.memory.release()
+	clear(w.identities)
+	clear(w.records)
+	clear(w.texts)
+	clear(w.paths)
+}
+
+// obstacle notes one at the link that is being written.
+func (w *walker) obstacle(kind Kind, why string) { w.obstacleAt("", kind, why) }
+
+func (w *walker) obstacleAt(member string, kind Kind, why string) {
+	path := w.key.String()
+	for _, l := range w.path {
+		path = join(path, l.name)
+	}
+	w.out.obstacles = append(w.out.obstacles, Difference{Kind: kind, Path: join(path, member), Detail: why})
+}
+
+var zeros [maxRead]byte
+
+// read returns kernel memory. If it cannot, it notes an obstacle and returns zeros, at which every walk ends.
+func (w *walker) read(address uint64, size int) []byte {
+	raw, err := w.memory.read(address, size)
+	if err != nil {
+		w.obstacle(Unreadable, err.Error())
+		return zeros[:min(uint(size), maxRead)]
+	}
+	return raw
+}
+
+// value returns a member of the structure at an address, or zero if the address is null.
+func (w *walker) value(structure uint64, member place) uint64 {
+	if structure == 0 {
+		return 0
+	}
+	if raw := w.memory.fetched[structure]; 8*len(raw) >= int(member.Offset+member.Width) && len(raw) > 0 {
+		return member.in(raw)
+	}
+	first := place{member.Offset % 8, min(member.Width, 64)}
+	return first.in(w.read(member.address(structure), int(first.Offset+first.Width+7)/8))
+}
+
+// cString returns the text at an address. It reads aligned pieces, so that it never reads into the next page in vain.
+func (w *walker) cString(address uint64) []byte {
+	const piece, longest = 64, 4096
+	var text []byte
+	for address != 0 && len(text) < longest {
+		raw := w.read(address, int(piece-address%piece))
+		if end := bytes.IndexByte(raw, 0); end >= 0 {
+			return append(text, raw[:end]...)
+		}
+		text, address = append(text, raw...), address+uint64(len(raw))
+	}
+	return text
+}
+
+// list returns the addresses of the structures in a list_head or an hlist_head, in which each has a node.
+func (w *walker) list(o object, head, node place) []uint64 {
+	var all []uint64
+	for next := head.in(o.raw); next != 0 && next != head.address(o.address); next = w.value(next, place{0, 64}) {
+		if len(all) == maxListLength {
+			w.obstacle(Unreadable, "the list does not end")
+			return nil
+		}
+		all = append(all, next-node.address(0))
+	}
+	return all
+}
+
+// once returns what compute returns, and calls it only the first time that a snapshot asks about an address.
+// by tells apart the callers that might ask about one address, and is a constant.
+func (w *walker) once(by any, address uint64, compute func() []byte) []byte {
+	if address == 0 {
+		return nil
+	}
+	text, ok := w.texts[memo{by, address}]
+	if !ok {
+		text = slices.Clone(compute())
+		w.texts[memo{by, address}] = text
+	}
+	return text
+}
+
+// identity names an object after the place where the snapshot first met it. That is the same on every host, and does
+// not change when other entries come and go.
+func (w *walker) identity(address uint64) uint64 {
+	if address == 0 {
+		return 0
+	}
+	name, ok := w.identities[address]
+	if !ok {
+		name = mix(mix(mix(0, uint64(w.key.class)), w.key.number), w.key.item)
+		for _, l := range w.path {
+			name = mix(name, l.seed)
+		}
+		w.identities[address] = name
+	}
+	return name
+}
+
+func mix(hash, word uint64) uint64 {
+	hash = (hash + 1 + word) * 0x9e3779b97f4a7c15
+	hash = (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
+	return hash ^ hash>>29
+}
+
+// entry writes the structure at an address as an entry.
+func (w *walker) entry(k key, l *layout, address uint64) {
+	w.key = k
+	start := w.out.ends()
+	w.child(l, address)
+	w.endChildren()
+	w.out.entries = append(w.out.entries, entry{k, w.out.since(start)})
+}
+
+// child writes the structure at an address, unless that is null.
+func (w *walker) child(l *layout, address uint64) {
+	if address == 0 {
+		return
+	}
+	if len(w.path) > maxDepth {
+		w.obstacle(Unreadable, "the pointers do not end")
+		return
+	}
+	if !l.shared {
+		w.record(l, address)
+		return
+	}
+	if known, ok := w.records[memo{l, address}]; ok {
+		for in, at := range known {
+			w.out.data[in] = append(w.out.data[in], w.out.data[in][at.from:at.to]...)
+		}
+		return
+	}
+	start := w.out.ends()
+	w.record(l, address)
+	w.records[memo{l, address}] = w.out.since(start)
+}
+
+func (w *walker) endChildren() { w.out.data[settledStream] = append(w.out.data[settledStream], 0) }
+
+func (w *walker) record(l *layout, address uint64) {
+	o := object{address, w.read(address, l.size)}
+	data := &w.out.data
+	data[settledStream] = append(data[settledStream], byte(l.index+1))
+	for in, words := range l.words {
+		out := data[in]
+		for _, word := range words {
+			out = binary.LittleEndian.AppendUint64(out, binary.LittleEndian.Uint64(o.raw[word.offset:])&word.mask)
+		}
+		data[in] = out
+	}
+	for i := range l.guards {
+		g := &l.guards[i]
+		if value := g.at.in(o.raw); value != 0 && (!g.list || value != g.at.address(address)) {
+			w.obstacleAt(g.name, g.kind, g.why)
+		}
+	}
+	depth := len(w.path)
+	w.path = append(w.path, nil)
+	for i := range l.links {
+		next := &l.links[i]
+		w.path[depth] = next
+		switch {
+		case next.number != nil:
+			value := next.number(w, o)
+			size := (bits.Len64(value) + 7) / 8
+			out := binary.LittleEndian.AppendUint64(append(data[next.stream], byte(size)), value)
+			data[next.stream] = out[:len(out)-8+size]
+		case next.text != nil:
+			text := next.text(w, o)
+			data[next.stream] = append(binary.AppendUvarint(data[next.stream], uint64(len(text))), text...)
+		default:
+			next.children(w, o)
+			w.endChildren()
+		}
+	}
+	w.path = w.path[:depth]
+}
