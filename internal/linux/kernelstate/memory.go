@@ -1,6 +1,7 @@
 package kernelstate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -42,8 +43,33 @@ type memory struct {
 	mapped  []byte
 	*exchange
 	used int // bytes of the arena
-	// fetched has what has been copied since the last release, by its address.
-	fetched map[uint64][]byte
+	// copies has most of what is in the arena, by a hash of its address. One that is displaced is only copied again.
+	copies   [1 << copyBits]copied
+	releases uint64
+}
+
+// copyBits gives a batch of sockets, with four structures each, room enough that few displace one another.
+const copyBits = 12
+
+type copied struct {
+	address, release uint64
+	offset, size     uint32
+}
+
+func (m *memory) slot(address uint64) *copied {
+	return &m.copies[address*0x9e3779b97f4a7c15>>(64-copyBits)]
+}
+
+func (m *memory) remember(r request) {
+	*m.slot(r.address) = copied{r.address, m.releases, r.offset, r.size}
+}
+
+// cached returns what has been copied from an address since the last release, or nil.
+func (m *memory) cached(address uint64) []byte {
+	if c := m.slot(address); c.address == address && c.release == m.releases {
+		return m.arena[c.offset:][:c.size]
+	}
+	return nil
 }
 
 func openMemory(b *peek.Builder) (*memory, error) {
@@ -64,7 +90,7 @@ func openMemory(b *peek.Builder) (*memory, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("mmap", err), program.Close())
 	}
-	return &memory{program: program, mapped: mapped, exchange: (*exchange)(unsafe.Pointer(&mapped[0])), fetched: map[uint64][]byte{}}, nil
+	return &memory{program: program, mapped: mapped, exchange: (*exchange)(unsafe.Pointer(&mapped[0]))}, nil
 }
 
 func copyingProgram(shared int) asm.Instructions {
@@ -100,7 +126,7 @@ func (m *memory) close() error { return errors.Join(m.program.Close(), unix.Munm
 // release ends the life of everything that has been read.
 func (m *memory) release() {
 	m.used = 0
-	clear(m.fetched)
+	m.releases++
 }
 
 // run has the kernel serve the first requests. The library's own call costs as much again as a small copy.
@@ -136,7 +162,7 @@ func (m *memory) prefetch(addresses []uint64, size int) {
 	}
 	for _, r := range m.requests[:count] {
 		if r.failure == 0 {
-			m.fetched[r.address] = m.arena[r.offset:][:size]
+			m.remember(r)
 		}
 	}
 }
@@ -146,7 +172,7 @@ func (m *memory) read(address uint64, size int) ([]byte, error) {
 	if size < 0 || size > maxRead {
 		return nil, fmt.Errorf("it claims to have %d bytes", size)
 	}
-	if raw := m.fetched[address]; len(raw) >= size {
+	if raw := m.cached(address); len(raw) >= size {
 		return raw[:size], nil
 	}
 	offset := min(m.used, arenaSize)
@@ -159,11 +185,10 @@ func (m *memory) read(address uint64, size int) ([]byte, error) {
 	}
 	raw := m.arena[offset:][:size]
 	if offset+size > arenaSize-maxRead {
-		raw = append([]byte(nil), raw...) // The arena is full, and its end is kept for reads like this one.
-	} else {
-		m.used += (size + 7) &^ 7
+		return bytes.Clone(raw), nil // The arena is full, and its end is kept for reads like this one.
 	}
-	m.fetched[address] = raw
+	m.used += (size + 7) &^ 7
+	m.remember(m.requests[0])
 	return raw, nil
 }
 

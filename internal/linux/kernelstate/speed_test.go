@@ -42,6 +42,7 @@ func BenchmarkFreeze(b *testing.B) {
 					b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*load.count), "ns/each")
 				})
 			}
+			b.Logf("%d bytes whole, of which the schema has %d; %d without a change", len(whole), len(base.schema.encoded), len(changes))
 			step("take", func() { check(b, s.reader.Take(s.pid, &taken)) })
 			step("encode", func() { taken.Encode(nil, &base) })
 			step("decode", func() {
@@ -63,7 +64,6 @@ func BenchmarkFreeze(b *testing.B) {
 					}
 				})
 			}
-			b.Logf("%d bytes whole, of which the schema has %d; %d without a change", len(whole), len(base.schema.encoded), len(changes))
 		})
 	}
 }

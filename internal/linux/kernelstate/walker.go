@@ -31,7 +31,7 @@ type walker struct {
 	path []*link // from that entry to what is being written
 
 	identities map[uint64]uint64
-	records    map[memo][streams]span // of shared structures
+	records    map[sharedRecord][streams]span // of shared structures
 	texts      map[memo][]byte
 	paths      map[[2]uint64]resolvedPath
 	// epolls are the sets that descriptors have led to, whose watches are still to be written.
@@ -40,15 +40,17 @@ type walker struct {
 	descriptor openFile
 }
 
+type sharedRecord struct{ layout, address uint64 }
+
 // A memo is the key of something that is worked out once for each snapshot.
 type memo struct {
-	by      any
+	by      string
 	address uint64
 }
 
 func newWalker(m *memory) *walker {
 	return &walker{
-		memory: m, identities: map[uint64]uint64{}, records: map[memo][streams]span{},
+		memory: m, identities: map[uint64]uint64{}, records: map[sharedRecord][streams]span{},
 		texts: map[memo][]byte{}, paths: map[[2]uint64]resolvedPath{},
 	}
 }
@@ -90,7 +92,7 @@ func (w *walker) value(structure uint64, member place) uint64 {
 	if structure == 0 {
 		return 0
 	}
-	if raw := w.memory.fetched[structure]; 8*len(raw) >= int(member.Offset+member.Width) && len(raw) > 0 {
+	if raw := w.memory.cached(structure); 8*len(raw) >= int(member.Offset+member.Width) && len(raw) > 0 {
 		return member.in(raw)
 	}
 	first := place{member.Offset % 8, min(member.Width, 64)}
@@ -125,8 +127,8 @@ func (w *walker) list(o object, head, node place) []uint64 {
 }
 
 // once returns what compute returns, and calls it only the first time that a snapshot asks about an address.
-// by tells apart the callers that might ask about one address, and is a constant.
-func (w *walker) once(by any, address uint64, compute func() []byte) []byte {
+// by tells apart the callers that might ask about one address.
+func (w *walker) once(by string, address uint64, compute func() []byte) []byte {
 	if address == 0 {
 		return nil
 	}
@@ -183,7 +185,7 @@ func (w *walker) child(l *layout, address uint64) {
 		w.record(l, address)
 		return
 	}
-	if known, ok := w.records[memo{l, address}]; ok {
+	if known, ok := w.records[sharedRecord{uint64(l.index), address}]; ok {
 		for in, at := range known {
 			w.out.data[in] = append(w.out.data[in], w.out.data[in][at.from:at.to]...)
 		}
@@ -191,7 +193,7 @@ func (w *walker) child(l *layout, address uint64) {
 	}
 	start := w.out.ends()
 	w.record(l, address)
-	w.records[memo{l, address}] = w.out.since(start)
+	w.records[sharedRecord{uint64(l.index), address}] = w.out.since(start)
 }
 
 func (w *walker) endChildren() { w.out.data[settledStream] = append(w.out.data[settledStream], 0) }
@@ -201,11 +203,12 @@ func (w *walker) record(l *layout, address uint64) {
 	data := &w.out.data
 	data[settledStream] = append(data[settledStream], byte(l.index+1))
 	for in, words := range l.words {
-		out := data[in]
-		for _, word := range words {
-			out = binary.LittleEndian.AppendUint64(out, binary.LittleEndian.Uint64(o.raw[word.offset:])&word.mask)
+		start := len(data[in])
+		data[in] = slices.Grow(data[in], 8*len(words))[:start+8*len(words)]
+		out := data[in][start:]
+		for i, word := range words {
+			binary.LittleEndian.PutUint64(out[8*i:], binary.LittleEndian.Uint64(o.raw[word.offset:])&word.mask)
 		}
-		data[in] = out
 	}
 	for i := range l.guards {
 		g := &l.guards[i]
