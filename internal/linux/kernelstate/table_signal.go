@@ -8,7 +8,7 @@ import (
 var signalTable = table{
 	name: "signal_struct",
 	rules: []rule{
-		exceptBits("flags", always(0x4|0x10|0x20), "SIGNAL_STOP_CONTINUED and SIGNAL_CLD_* are news for the parent, which does not move."),
+		exceptBits("flags", always(0x2|0x10|0x20), "SIGNAL_STOP_CONTINUED and SIGNAL_CLD_* are news for the parent, which does not move."),
 		derived("group", "pids", "The process knows its group by number.", pidAt("pids", 2)),
 		derived("session", "", "The process knows its session by number.", pidAt("pids", 3)),
 		derived("timers", "posix_timers ignored_posix_timers", "Each POSIX timer is compared. The second list has some of them again.", posixTimers),

@@ -1,0 +1,88 @@
+# Equal unless declared irrelevant
+
+**The problem.** The standby prototype listed the state that it carried, and read that list back. A check then found eleven things that it lost without a word,
+among them a dropped uid, a `chroot` and Landlock. A list cannot find what is not on it. `internal/linux/kernelstate` turns the rule round: every member that the
+running kernel's BTF describes is compared, unless a table gives a reason not to. Nothing calls it yet; it is for the standby engine.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What BPF does | One program of 18 instructions copies 64 pieces of kernel memory in a system call. Two iterators list threads and areas. All else is Go. | A program generated for each structure, as in the prototype. It would copy less, but lists, trees, paths and a choice by socket family would all be BPF. Not built. |
+| A pointer or list that no table names | It must be null or empty. So io_uring, AIO, an LDT, a terminal, children, TLS and MD5 keys need no declaration at all. | An error in `Open`. Every new kernel adds pointers that are null for every ordinary process, and none could then use a standby. |
+| Sharing | An object is named after the first entry and member that lead to it. | Numbers in order of appearance. One new descriptor would renumber, and so resend, every later entry. |
+| What changes as a process runs | A second stream of bytes, which `Running` leaves out and `Frozen` compares. | Leaving it out always. A wrong offset or sequence number would pass. |
+| What is not sent again | An entry whose bytes are the same. Others go as edits. | Hashes. The receiver could not name the member that differs, and an edit of a few bytes is smaller than a hash. |
+| Areas | The copy may have merged what the source has split, but not the reverse, since `mremap` fails across two areas. | Merging both sides, which hides that. |
+| Files | By name from the top of the mount namespace. A mapping through an overlay has the overlay's name. | Inode numbers, which differ between hosts. |
+| Security blobs | Offsets follow from `lsm_list_modules` and each module's structure. `Open` proves them by putting a spare thread in a Landlock domain. | The kernel's `*_blob_sizes`, which are not in kallsyms without `CONFIG_KALLSYMS_ALL`. |
+
+A misspelt name in a table declares nothing, so it causes a difference and never hides one. The danger is a wrong reason, or a wrong bit in a mask:
+flags are macros, which BTF lacks. The masks were written from memory of the kernel's headers and from `internal/linux/hidden`, and only the tests' rows check them.
+
+## What went wrong
+
+- The iterator over areas, aimed at one thread of a stopped process, never ended: it starts again after its last area. The first test read gigabytes for ten minutes. Aimed at the process, it ends.
+- A structure of one member takes its holder's name, so that `atomic_t` and a plain number match across kernels. That left `signalfd_ctx`'s member, and 6.12's Landlock domain, with no name. Listing what each kernel would compare showed it.
+- The mask of `signal_struct.flags` had `SIGNAL_GROUP_EXIT` (4) for `SIGNAL_STOP_CONTINUED` (2). No row showed it; a move by CRIU did. Check every mask against the headers.
+
+## Cost
+
+`go test -run '^$' -bench Freeze ./internal/linux/kernelstate`, on Linux 7.3 and a Xeon at 2.8 GHz. One short run, on a machine that was busy with other work; stolen time was 0.
+The figures are µs for each item, the process's own 170 µs included. The roofline only copies the item's largest structure. **The aim of 2 µs is met only for areas.**
+
+| Load | Take | Roofline | Encode, unchanged | Decode | Compare | Member by member, as between kernels | Bytes: whole; unchanged |
+|---|---|---|---|---|---|---|---|
+| 200 threads | 6.0 | 0.24 | 0.32 | 1.2 | 0.42 | 7.4 | 42 k; 31 |
+| 10,000 areas | 0.69 | 0.06 | 0.05 | 0.08 | 0.08 | 0.33 | 178 k; 30 |
+| 10,000 connections, each with a watch | 4.4 | 0.66 | 0.39 | 0.63 | 0.38 | 3.4 | 1.2 M; 31 |
+
+The schema is 11 kB of each whole snapshot. A profile was flat: a quarter to a third in the kernel, and the rest in masks, copies and maps.
+Replacing the map of copied memory with a direct table **has not been shown to gain**: the build before it took 5.1 and 3.0 µs in one run just afterwards. Time the two in turn on a quiet machine.
+
+## A move by CRIU, compared
+
+A Python program under `perch run`, as root, with two threads, timers, locks, pipes, epoll, TCP, UDP and Unix sockets, was read before and after one move. This is every difference. Their effects were reasoned, and not tried.
+
+| Difference after the move | Verdict |
+|---|---|
+| Every file's `f_cred`, and a socket pair's `sk_peer_cred`, has CRIU's capabilities and not the task's | **Changed in silence.** Calls that check the opener's rights would pass. |
+| A mapping's file no longer holds the `flock` of the descriptor that it was mapped from | **Lost in silence.** Closing the descriptor then frees a lock that the mapping had kept. |
+| Listeners and bound UDP sockets have a `sock_reuseport`, though they never had `SO_REUSEPORT` | **Changed in silence.** Another socket with that option may be able to bind the port. |
+| Anonymous areas have `VM_NORESERVE` | **Changed in silence.** They are no longer charged against overcommit. |
+| Keep-alive times, IPv4's TTL and each thread's slice are set to the source's defaults, where they were unset | Changed, mildly: they no longer follow the host. |
+| Each thread keeps a hardware breakpoint's `perf_event` | Left by the restore. It is undeclared, so **a task that CRIU has moved could not use a standby.** |
+| The time namespace is no longer the parent's | Meant. A standby's will differ too, so the parent's should be left out. |
+| Descriptors 0 to 2 have `O_LARGEFILE`, and 1 and 2 are shared differently | They are the new supervisor's. The engine must make them alike, or pass over them. |
+| Descriptor 0's `f_cred` has a thread keyring, before the move | A declaration is lacking, and **it stops every task under `perch run`.** An opener needs a narrower table than a thread. |
+| An accepted socket loses the backlog, multicast settings and IPv4 placeholder that it got at birth; `sas_ss_flags` gains `SS_DISABLE` | Declarations are lacking. |
+| An eventfd's `EFD_CLOEXEC`; `SIGNAL_STOP_CONTINUED` | Declarations were lacking, and were added. |
+
+A second program, with some forty unusual settings, was refused for `SO_ZEROCOPY`. Without that option, the run was cut off before it gave a result. Make both a test.
+
+## Other kernels
+
+To check a kernel's types, unpack its `vmlinux`, run `objcopy -O binary --only-section=.BTF vmlinux 6.12.btf`, and then
+`PERCH_TEST_BTF=$PWD/6.12.btf go test -v -run TablesResolve ./internal/linux/kernelstate`. That lists all that would be compared, and each declaration that no kernel needed.
+
+The tables resolve against Debian's 6.12.117. In a guest of it under emulation, `Open` worked and two processes started alike were equal.
+**Between 6.12 and 7.3 no process will be equal yet,** by reading those lists:
+
+- The vDSO's digest differs, as it should until the vDSO is carried.
+- `icsk_rto_max` is only in 7.3, and is not zero. It and the other times count jiffies, so they also need scaling by `CONFIG_HZ`.
+- The flags of `thread_info` and some of `mm_struct` were numbered anew. They are compared by number, and should be by meaning.
+- `SO_PASSCRED` and its like moved from `socket` to `sock`, a file's owner has a `cred` in place of two ids, and a POSIX timer's members changed.
+
+**Linux 6.8** was not tried. It needs `file_lock`'s members under their names from before `file_lock_core` (6.9), and `f_owner` embedded in the file, with `f_version` declared.
+`signal_struct.posix_timers` is a `list_head` there, which the walk already takes. Then run the tests, and declare whatever else they show.
+
+## Not done
+
+- **Speed.** See the figures above. Left to try: write a shared `cred` once and refer to it, where now each descriptor has a copy; copy only the spans of a socket that are compared; split descriptors among cores; and between kernels, compare runs of members as words.
+- **Namespaces' contents** are not compared: mounts, the host name, routes, System V objects. Only who shares which namespace is, the parent included. Today's checks must stay.
+- **Sharing with other processes** is not seen, since counts of references are left out. Trees need identities across snapshots. A process with children is refused.
+- `Carried()` lists what the engine must check itself: registers, pages, guard markers, queued data, TCP's windows and timestamps, epoll's ready list and all deadlines.
+- `TCP_WINDOW_CLAMP`, `TCP_QUICKACK` and `SO_INCOMING_CPU` share their members with the kernel's own tuning, and are not seen. Nor are `F_NOTIFY` and `F_SET_RW_HINT`, which live in the inode.
+- Memfds, shared anonymous memory, deleted files, inotify, netlink, pidfds, terminals, leases, files on FUSE, a Landlock domain and a label under an SELinux policy are refused, not compared.
+- A file's `f_cred` is compared. A standby that opens, after dropping root, what its source opened before will differ.
+- No independent reader has yet tried to break the reasons in the tables.
