@@ -1,0 +1,124 @@
+# A standby on the target
+
+**State: the engine for one process, `internal/move/standby`, is written but not merged, and nothing calls it.** It was held back because its random test found a wrong page (see "What failed"). There is no switch, since it is not wired in. It must not carry a real task before the list under "What is wrong today" is empty. It has run on one machine, with Linux 7.3.
+
+## The problem
+
+CRIU rebuilds a whole process inside the freeze: about 60 ms for a redis, and 220 to 380 for a JVM. A study's prototype built a stopped copy on the target beforehand, kept it equal in rounds, and froze those two for 1 and 4 ms. A check of the prototype then found eleven kinds of state that it lost in silence, and that it crashed between kernels. So the order here was safety first, then shape, and speed last.
+
+## The design
+
+`go doc ./internal/move/standby` has the steps. These are the choices.
+
+**Records come from BPF, by struct tags** (`iterator.go`). Four programs are loaded once for each `Engine`. The prototype built each record in a map that was shared, which allowed one reader at a time. These write each field from the stack to the iterator's output, so any number of moves can share them.
+
+**A kind has two methods, `send` and `receive`,** and one list orders the kinds (`kinds.go`). Types of descriptor have a second table (`fileTypes`), with a file each. A kind flushes the stream when it has written, so the target works on areas while the source scans pages.
+
+**The stream flows one way.** The target never answers: a refusal there is `Receive`'s error, and closing the stream stops the source. Two things are lost by that. The source cannot know that the target has caught up before it freezes, so a backlog in the link's buffers counts as freeze; `Converge` makes at least four rounds for that reason, which is no guarantee. And a refusal by the target reaches the source only as a broken stream, so the agents must pass on its type. A single "caught up" from the target's agent before the freeze would cure the first. Both ends compute the changes of areas from the same two lists, which is what lets the source know without an answer which pages the target has lost.
+
+**There are four guards.**
+
+1. A descriptor that no type claims, or an area with a flag that is not listed, is refused in every round.
+2. Members that nothing carries are in `processFixed` and `threadFixed`, and must equal those of the fresh standby. So a runtime's own seccomp filter passes, and a second one does not. The memory's flags are compared whole, so a new bit is refused.
+3. The finished standby is read back with the same programs (`readback.go`).
+4. The `Witness` is the place for the comparison of all kernel state by BTF.
+
+| The check's silent loss | Now |
+|---|---|
+| A dropped uid, `PR_SET_THP_DISABLE`, `EFD_SEMAPHORE`, a pipe's size, `TCP_USER_TIMEOUT` | Carried |
+| `chroot`, Landlock, MDWE, `mseal`, `ITIMER_PROF`, a socket pair's peer | Refused in the rounds |
+
+All are rows of `TestEachKindIsCarriedOrRefused`.
+
+**Descriptors are made in the freeze, and only checked in the rounds.** The prototype restored them ahead, and reconnected those that changed. That needs identities for files whose kernel addresses are reused, sockets that could send keep-alives from the target, and timestamps that age. Files cannot be opened before `part/files` has delivered them anyway. The price is below, and it is the largest gap in speed.
+
+**Repair mode is avoided at the source.** It outlasts a mover that is killed, and a program that writes to such a socket loses the data. BPF gives the sequence numbers and windows, and `MSG_PEEK` the unread bytes. Only unacknowledged data needs the mode. That is refused unless the caller gives `BeforeRepair`, which is where today's guard against a mover's death must go.
+
+**Rseq areas are registered in the freeze.** The kernel writes to one whenever its thread runs. The prototype registered ahead, resent the spoiled pages, and still left the source's processor number in place. Registering after the last pages costs one run of each thread, all at once, and has neither fault.
+
+**Clocks.** A time namespace's offsets are fixed before its first process, so the preface carries the source's clocks, and the time of day by which the target corrects them for its delay. The last round carries the clocks as of the stop, and the target waits until it has passed them, or refuses beyond 100 ms. Every test's task has clocks that are 1,000 hours from its host's.
+
+**The vDSO** must have the same bytes and layout, or the move is refused. So a drain for a new kernel still uses CRIU.
+
+## Figures
+
+`go test ./internal/move/standby -run '^$' -bench . -benchtime 15x`, as root, on four virtual cores of a Xeon at 2.8 GHz. Each figure is one run of 15 moves, and every answer was checked. It is the time from the source's stop until the standby has been let go. **That is not a client's wait:** it has no agents, store, files, witness or real link, and omits the stop that opens the userfaultfd. It was not run in turn with CRIU.
+
+| Task | Median ms | Worst | The prototype's median |
+|---|---|---|---|
+| redis | 3.4 | 4.0 | 1.0 |
+| redis, 1,000 connections | 56 | 76 | 1.6 |
+| JVM, 200 threads | 47 | 58 | 4.4 |
+| A thread that rewrites 8 MiB without pause, over a link of 250 MiB/s | 4.6 | 7.7 | |
+
+So only the small redis is within its target of 10 ms. The targets for the next two are 15 and 20. The connections cost 53 µs each, on one thread. The JVM's freeze has not been profiled, and its program here is another than the prototype's.
+
+## What failed, and wrong guesses
+
+- The iterator `task_vma`, asked for one thread and not a process, never ended on this kernel: the first test read gigabytes until its timeout. Use `peek.OfProcess` for areas and descriptors.
+- `trace.OpenIn` ends a timed `epoll_wait` with `EINTR`, so even a move that was cut at its first byte disturbed the task. `OpenInRepeating` repeats the wait.
+- After any stop a timed wait's registers show only `restart_syscall`. The prototype hid that by rewriting the source's registers. Here the kernel's `restart_block.fn` names the call.
+- `IPV6_V6ONLY` cannot be carried for a connection. A bind to one address turns it on, and it cannot be changed afterwards.
+- The first version read the source's clocks at the end of the last round. The target then waited out its whole lag inside the freeze.
+- The first version ignored the preface's delay. On crowded cores that reached 143 ms, once in about 95 runs of one test, and the move was refused.
+- `TestChurnLosesNothing` once found a page of a private file mapping that differed, in about 250 runs. The likely cause: after `MADV_DONTNEED`, a write's first fault makes a fresh copy of the file's page that is still marked as protected, and a freeze can come before the second fault. So that mark cannot be trusted in a file's area.
+- The first JVM was refused for two bits of its memory's flags that nobody had listed: it sets `coredump_filter`. That is refusal by default at work, and the filter is now carried.
+- A dropped uid looked carried, by the program's own account. The comparison by BTF showed that its sockets belonged to root. They now get their owner.
+
+## What is wrong today
+
+Each of these can give a wrong answer, and must be carried or refused before the engine is used.
+
+1. **No `Witness` exists in the product.** Without it, whatever the records omit is lost in silence: socket options outside `socketOptions`, a listener's buffer sizes, I/O priority, the subreaper flag, sessions, `SEM_UNDO`, session keyrings, security labels, the contents of seccomp filters, AMX's permission, a lock that only a mapping holds, and namespaces that the process made for itself.
+2. **A wait with a relative timeout starts again,** and so ends late, at the target. A timed `epoll_wait` also does so at the source, at each stop. The CRIU path has the deadlines (`hidden.Thread.Restart`); use its way.
+3. **Mapped files are trusted by their paths,** and open files by path and size. A mapped file that `part/files` replaces after a round stays the old one in the standby.
+4. **Files are opened with the standby's privileges,** before it drops them, so `f_cred` is root's.
+5. **Nothing keeps the source stopped after `Freeze`.** If its mover dies after the commit, it runs again. See the wiring.
+6. A signal that reaches the source after the last round is lost, and an edge-triggered watch may report once more.
+7. The processors' features are not compared, except for the size of their registers.
+
+One trial compared thirteen of the table's rows with `internal/linux/kernelstate`, which was written at the same time. It took about 1 ms for both snapshots of a small process, and would have refused every one, for these differences:
+
+| Difference | What to do |
+|---|---|
+| The identities of the network and time namespaces | The test's rig makes them unlike a runtime; try again under one. |
+| `TIF_SINGLESTEP` and `TIF_FORCED_TF` in the first thread | The stub's last step leaves them until the detach. Declare them, or end that step another way. |
+| An accepted connection's `skc_daddr`, `skc_ipv6only`, `sk_max_ack_backlog`, `mcast_hops`, `mcast_oif` | They are inherited from its listener or its SYN. Declare them. |
+| `user_mss`, `mss_clamp` | `tcprepair` sets `TCP_MAXSEG`, and caps it at 32,767. Declare or undo that. |
+| `f_cred` | Item 4. |
+| `O_LARGEFILE` on a pipe's second end | It is opened through `/proc`. Keep both ends of one `pipe` call. |
+| A timerfd's `settime_flags`, `expired`, `is_queued` | It is set by an absolute deadline, which may have passed. Declare them. |
+
+## What is refused, and so not yet built
+
+POSIX timers and `setitimer`, signalfd, pipes to other processes (which a container's output is), connections that are opening or closing, a one-shot watch that has fired, Unix and UDP sockets, files in `/proc` and `/sys`, protection keys, `membarrier`, `mlock`, named areas, children, and a differing vDSO. Threads get their ids from `clone3`, so the standby must start with `CAP_CHECKPOINT_RESTORE`. A race with a running process can also give a needless refusal or error, as when a descriptor is closed while it is read.
+
+The tests lack: a mover killed at random instants outside the freeze, the target's mover killed, IPv4 connections, two kernels, and two machines. Only a benchmark has a hard writer, and nothing checks that the throttle is what lets it converge.
+
+## How to wire it in
+
+**The mover.** Open one `Engine` in the resident mover, on first use. A host on which `Open` fails, or a cluster with a 0.6 agent, uses CRIU. The mover's preface must name the engine, under the cluster's version.
+
+**The source,** in place of the CRIU pipeline's steps:
+
+1. Make that pipeline's checks first. A tree of more than one process goes to CRIU.
+2. `NewSource` and `Converge` write where the rounds of `precopy` do now, beside those of `part/files`. The engine needs an ordered stream of its own, so frame it within the move's.
+3. Once the agent holds the packets, call `Freeze`. The last round of `part/files` must be read after the threads have stopped, and be applied before the kind "descriptors". So make it a kind in the list, just before that one.
+4. Before the state is declared complete, and in `BeforeRepair`, put the task under the guard that the CRIU path has against a mover's death, so that it stays stopped and its sockets are mended. The study found that freezing the cgroup behind ptrace did this in 100 tries of 100.
+5. Moved: `Kill`, then `Close`. Aborted: `Close`.
+6. A `Refusal` from either end aborts this attempt, and the same move starts again with CRIU. `Close` must come first, since an area can have only one userfaultfd. Remember the refusal for the task, and show it in the dry run, which needs only a first round into `io.Discard` without its pages.
+
+**The target.** `Receive` replaces the restore, and `Release` the resumption. Today's last checkpoint is CRIU's images. The stream could serve as one, if it is kept: replaying it builds the standby again, but for the clocks' check.
+
+**A program.** The `Launcher` forks from the supervisor into the task's namespaces with `Identity.PID`, after `Identity.UnshareClocks`. Its output's descriptors need a new file type that keeps what the launcher gave; `start` closes them all now.
+
+**A container.** `perch-runc` calls `runc create` where it now starts a stand-in, with `Identity.Program` as the command and the offsets in the specification's `timeOffsets`. The `Launcher` seizes the waiting `runc init` with `PTRACE_O_TRACEEXEC`, and calls `runc start`. Its stop is then an exec event inside the call, so it must step once more before `start` injects anything. That process has the container's credentials, so three things change: threads get their ids from `ns_last_pid`, set by a helper in the PID namespace; `credentials.apply` does nothing where they are already equal; and limits are set from outside. The prototype did all of that under runc, but never under containerd.
+
+**TCP.** The engine restores only sockets that have descriptors. The agents go on carrying the rest (`tcpstate`): `Gather` follows `Freeze`, and `Unpack` comes between `Receive` and `Release`. The target's device must be paused from the last round on, since a restored socket may send at once.
+
+## Speed, in order
+
+1. Restore idle connections and their watches ahead, and send only those whose record has changed. The records already hold what that needs.
+2. Read watches by BPF, from each file. `kcmp` walks the set for each watch.
+3. Stop threads on several tracers, the idle ones first, and send idle threads' registers ahead.
+4. Copy scattered pages with one call, and on several threads.
