@@ -58,14 +58,14 @@ A Python program under `perch run`, as root, with two threads, timers, locks, pi
 | An accepted socket loses the backlog, multicast settings and IPv4 placeholder that it got at birth; `sas_ss_flags` gains `SS_DISABLE` | Declarations are lacking. |
 | An eventfd's `EFD_CLOEXEC`; `SIGNAL_STOP_CONTINUED` | Declarations were lacking, and were added. |
 
-A second program, with some forty unusual settings, was refused for `SO_ZEROCOPY`. Without that option, the run was cut off before it gave a result. Make both a test.
+A second program, with some forty unusual settings, was rightly refused for `SO_ZEROCOPY`, and then for `SO_TIMESTAMPING`, so it has no result. Make both programs a test.
 
 ## Other kernels
 
 To check a kernel's types, unpack its `vmlinux`, run `objcopy -O binary --only-section=.BTF vmlinux 6.12.btf`, and then
 `PERCH_TEST_BTF=$PWD/6.12.btf go test -v -run TablesResolve ./internal/linux/kernelstate`. That lists all that would be compared, and each declaration that no kernel needed.
 
-The tables resolve against Debian's 6.12.117. In a guest of it under emulation, `Open` worked and two processes started alike were equal.
+The tables resolve against Debian's 6.12.117. In a guest of it under emulation, two processes started alike were equal, and every row of changes showed but `POSIX_FADV_RANDOM`, whose file was on a tmpfs, which ignores advice. The servers were not run there.
 **Between 6.12 and 7.3 no process will be equal yet,** by reading those lists:
 
 - The vDSO's digest differs, as it should until the vDSO is carried.

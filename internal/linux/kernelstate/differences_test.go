@@ -92,7 +92,8 @@ var processChanges = []change{
 	{"FD_CLOEXEC", aFile, `os.set_inheritable(f, True)`, "fd[3].close_on_exec"},
 	{"O_APPEND", aFile, `fcntl.fcntl(f, fcntl.F_SETFL, os.O_APPEND)`, "fd[3].f_flags"},
 	{"an offset", aFile, `os.lseek(f, 9, 0)`, "fd[3].f_pos"},
-	{"POSIX_FADV_RANDOM", aFile, `os.posix_fadvise(f, 0, 0, os.POSIX_FADV_RANDOM)`, "fd[3].f_mode"},
+	// A tmpfs ignores advice, and the temporary directory may be one.
+	{"POSIX_FADV_RANDOM", `f = os.open(sys.executable, os.O_RDONLY)`, `os.posix_fadvise(f, 0, 0, os.POSIX_FADV_RANDOM)`, "fd[3].f_mode"},
 	{"a new name", aFile, `os.rename("file", "other")`, "fd[3].path"},
 	{"a deleted file", aFile, `os.remove("file")`, "fd[3].path"},
 	{"a duplicate for a second opening", aFile + `; g = os.open("file", os.O_RDWR)`, `os.dup2(f, g, False)`, "fd[4].identity"},
