@@ -78,3 +78,20 @@ A script that names that limit in its output now fails anyway, unless the limit 
 
 `.ci/run scripts` plays every script through the same queue. One that is on no list gets a set to itself, since it was never admitted to crowded cores. The step first makes the old stores that three of them restore, which takes 11 minutes.
 **It has not been run whole,** so we do not know how long it takes, or which scripts mind their new disks. None has been folded into a table.
+
+## Counting what a move costs
+
+Release 0.6 made a drain of containers three times worse, and no test noticed, since times vary too much to bound. `TestWhatEachMoveOfADrainCosts` drains eight containers of redis under traffic, checks every value, and bounds counts instead.
+
+| For each move | In 26 runs, two at a time on four cores | Limit |
+|---|---|---|
+| Programs started at the source | 19.9 to 21.9 | 24 |
+| Programs started at the target | 11 | 12 |
+| BPF programs loaded at the source | 27 | 30 |
+| BPF programs loaded at the target | 8 | 9 |
+| Copies of the container sent | 1.10 to 1.20 | 1.5 |
+
+The first count was meant not to depend on the clock, and does a little. We have not found which program that is.
+
+The counts come from the records that `perf_event_open` gives a profiler, for each machine's cgroup. `strace` cannot trace what CRIU traces, tracepoints on system calls slow the whole machine, and BPF's own ids are shared with other tests.
+What those records cost the benchmark was not measured. The limits are today's costs, so they only keep a move from getting dearer. They miss the look at other processes, which was 0.6's largest cost, and which starts nothing.

@@ -198,7 +198,7 @@ They had 17 failures. Only one came by chance.
 
 | Jobs | Cause |
 |---|---|
-| Ten scripts of Podman, and `TestStateIsCarried` | A fault in the product, minutes old: the new comparison of a restored task's registers gave up with "it was sent SIGCONT in its freeze". |
+| Ten scripts of Podman, and `TestStateIsCarried` | A fault in the product, minutes old: the new comparison of a restored task's registers gave up with "it was sent SIGCONT in its freeze". One of the ten said only that its move had failed. |
 | Two new tests of processor settings | They skip on this processor, and were not in `.ci/may-skip`. |
 | `TestAFreezeWaitsForTheLastRealProbe` | The queue's fault. It put a checksum in each test binary's name, and Linux keeps 15 bytes of a process's name, by which the test finds itself. Binaries now have the names that `go test` gives them. |
 | `TestATaskOutlivesItsMoversDeathAtEveryStep`, under both runcs | It was new, and its case `podman-cold` failed in both. It passed in the next run, with the fixes that came between. |

@@ -70,3 +70,31 @@ func TestTheBenchmarkKillsInMidCopy(t *testing.T) {
 		})
 	}
 }
+
+// The main job is a drain of thousands, so what one move costs is multiplied. Times vary too much for a test, but these
+// counts do not. Each limit is a little over today's cost: lower it when a move becomes cheaper, and raise it only for a reason.
+func TestWhatEachMoveOfADrainCosts(t *testing.T) {
+	const count = 8
+	r := playRack(t, fmt.Sprintf("hosts: 2, tasks: %d, store_replicas: 1", count),
+		fmt.Sprintf("groups: [{name: redis, program: redis, count: %d, data: 8MiB, volume: 1MiB, connections: 2, rate: 20}]", count), "redis-server")
+	if r.Moves.Committed != count || r.Moves.Asked != count || len(r.Unchecked) > 0 {
+		t.Fatalf("the moves were %+v, and these were not checked: %q", r.Moves, r.Unchecked)
+	}
+	costs := r.Containers
+	for _, c := range []struct {
+		what       string
+		got, limit float64
+	}{
+		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 24},
+		{"programs started at the target", float64(costs.TargetWork.Execs) / count, 12},
+		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, 30},
+		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, 9},
+		{"copies of the container sent", float64(costs.SentBytes) / float64(costs.CopyBytes), 1.5},
+	} {
+		t.Logf("%s, for each move: %.2f", c.what, c.got)
+		// A count far under its limit means that the counter is broken, or that the limit guards nothing.
+		if c.got > c.limit || c.got < c.limit/2 {
+			t.Errorf("%s, for each move: %.2f, want from half of %.2f to all of it", c.what, c.got, c.limit)
+		}
+	}
+}

@@ -28,6 +28,9 @@ type Costs struct {
 	// These are the most that a source and a target took, beyond one copy of each container and what it takes at rest.
 	SourceExtraMiB uint64 `json:"source_extra_mib"`
 	TargetExtraMiB uint64 `json:"target_extra_mib"`
+	// These are of all sources, and of all other hosts of the fleet, during the drain.
+	SourceWork Work `json:"source_work"`
+	TargetWork Work `json:"target_work"`
 	// These are the lowest of any container's moves.
 	RateCopying float64 `json:"rate_copying"`
 	RateAfter   float64 `json:"rate_after"`
@@ -236,10 +239,17 @@ func (r *run) addResources(costs *Costs, seconds float64) {
 	costs.DrainOverLink = seconds / costs.LinkS
 	m := &r.meter
 	for i, host := range r.hosts {
-		if costs.SentBytes += m.last[host.name].received - m.first[host.name].received; shares[i] > 0 {
+		costs.SentBytes += m.last[host.name].received - m.first[host.name].received
+		counter := m.counters[host]
+		if shares[i] > 0 {
 			costs.SourceExtraMiB = max(costs.SourceExtraMiB, m.extra(host)>>20)
+			costs.SourceWork = costs.SourceWork.plus(counter.work)
 		} else {
 			costs.TargetExtraMiB = max(costs.TargetExtraMiB, m.extra(host)>>20)
+			costs.TargetWork = costs.TargetWork.plus(counter.work)
+		}
+		if counter.lost {
+			r.report.Unchecked = append(r.report.Unchecked, "the programs that "+host.name+" started, which came too fast to count")
 		}
 	}
 	for _, host := range r.clients {
@@ -254,6 +264,8 @@ func (c *Costs) WriteSummary(w io.Writer) {
 	fmt.Fprintf(w, "one copy  %.2f GiB, or %.2f s of the fullest source's link; the drain took %.2f times that, and sent %.2f copies\n",
 		float64(c.CopyBytes)/(1<<30), c.LinkS, c.DrainOverLink, float64(c.SentBytes)/float64(c.CopyBytes))
 	fmt.Fprintf(w, "extra     %d MiB at a source, %d MiB at a target; %.1f cores busy, %.1f stolen\n", c.SourceExtraMiB, c.TargetExtraMiB, c.BusyCores, c.StolenCores)
+	fmt.Fprintf(w, "programs  sources started %d and loaded %d of BPF; targets started %d and loaded %d\n",
+		c.SourceWork.Execs, c.SourceWork.BPFLoads, c.TargetWork.Execs, c.TargetWork.BPFLoads)
 	fmt.Fprintf(w, "writes    lowest rate %.0f%% in a copy, %.0f%% after; p99 delay %.1f ms before, %.1f in a copy, %.1f after\n",
 		100*c.RateCopying, 100*c.RateAfter, c.DelayBefore.P99, c.DelayCopying.P99, c.DelayAfter.P99)
 }

@@ -79,6 +79,7 @@ type meter struct {
 	// overheads has samples of each host's memory beyond one copy of each container.
 	overheads map[*machine][]uint64
 	cpu       [2]procfs.CPUStat // before and after
+	counters  map[*machine]*workCounter
 }
 
 func (m *meter) start(s *site, containers []*container) (stop func(), err error) {
@@ -86,6 +87,15 @@ func (m *meter) start(s *site, containers []*container) (stop func(), err error)
 		if err := c.weigh(s.hosts[c.Host]); err != nil {
 			return nil, err
 		}
+	}
+	m.counters = map[*machine]*workCounter{}
+	for _, host := range s.hosts {
+		counter, err := host.countWork()
+		if err != nil {
+			m.closeCounters()
+			return nil, err
+		}
+		m.counters[host] = counter
 	}
 	m.first, m.last, m.overheads, m.cpu[0] = s.links(), map[string]link{}, map[*machine][]uint64{}, processorTime()
 	m.sample(s, containers)
@@ -96,13 +106,21 @@ func (m *meter) start(s *site, containers []*container) (stop func(), err error)
 			more = wait.For(ctx, sampleGap)
 		}
 		m.cpu[1] = processorTime()
+		m.closeCounters()
 	})
 	return func() { cancel(); sampling.Wait() }, nil
+}
+
+func (m *meter) closeCounters() {
+	for _, counter := range m.counters {
+		counter.close()
+	}
 }
 
 func (m *meter) sample(s *site, containers []*container) {
 	maps.Copy(m.last, s.links())
 	for _, host := range s.hosts {
+		m.counters[host].read()
 		before, theirs := host.memory(""), uint64(0)
 		for _, c := range containers {
 			theirs += min(host.memory(c.cgroup()), c.memory)
