@@ -38,7 +38,8 @@ The figures are µs for each item, the process's own 170 µs included. The roofl
 | 10,000 connections, each with a watch | 4.4 | 0.66 | 0.39 | 0.63 | 0.38 | 3.4 | 1.2 M; 31 |
 
 The schema is 11 kB of each whole snapshot. A profile was flat: a quarter to a third in the kernel, and the rest in masks, copies and maps.
-Replacing the map of copied memory with a direct table **has not been shown to gain**: the build before it took 5.1 and 3.0 µs in one run just afterwards. Time the two in turn on a quiet machine.
+Replacing the map of copied memory with a direct table, with two smaller changes, **was a wrong guess.** In three runs in turn, threads took 5.0, 6.0 and 5.5 µs before, and 4.1, 4.4 and 5.6 after.
+But connections took 3.1, 3.2 and 3.5 before, and 3.7, 4.1 and 3.6 after, probably since each displaced copy costs a system call. The table is still in; let it probe further, or revert it.
 
 ## A move by CRIU, compared
 
@@ -58,7 +59,16 @@ A Python program under `perch run`, as root, with two threads, timers, locks, pi
 | An accepted socket loses the backlog, multicast settings and IPv4 placeholder that it got at birth; `sas_ss_flags` gains `SS_DISABLE` | Declarations are lacking. |
 | An eventfd's `EFD_CLOEXEC`; `SIGNAL_STOP_CONTINUED` | Declarations were lacking, and were added. |
 
-A second program, with some forty unusual settings, was rightly refused for `SO_ZEROCOPY`, and then for `SO_TIMESTAMPING`, so it has no result. Make both programs a test.
+A second program had some fifty unusual settings. It was rightly refused for `SO_ZEROCOPY` and `SO_TIMESTAMPING`. Without those it showed these differences too:
+
+| Difference after the move | Verdict |
+|---|---|
+| A file has lost `POSIX_FADV_RANDOM` | **Lost in silence.** It changes only speed. |
+| A connection has lost a `TCP_MAXSEG` that was set after its handshake | **Lost in silence,** with little effect by then. |
+| The credentials of a file's opener and owner lose their `securebits`, or a session keyring, or gain capabilities | As for `f_cred`, above. |
+| `mm.context.flags` gains 4, probably `MM_CONTEXT_LOCK_LAM` | A declaration is lacking. |
+
+Neither program is a test yet.
 
 ## Other kernels
 
