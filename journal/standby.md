@@ -1,6 +1,6 @@
 # A standby on the target
 
-**State: the engine for one process, `internal/move/standby`, is written but not merged, and nothing calls it.** It was held back because its random test found a wrong page (see "What failed"). There is no switch, since it is not wired in. It must not carry a real task before the list under "What is wrong today" is empty. It has run on one machine, with Linux 7.3.
+**State: the engine for one process, `internal/move/standby`, is written but not merged, and nothing calls it.** Its random test found a wrong page too late for the fix to be soaked before the release (see "What failed"). There is no switch, since it is not wired in. It must not carry a real task before the list under "What is wrong today" is empty. It has run on one machine, with Linux 7.3.
 
 ## The problem
 
@@ -51,6 +51,8 @@ All are rows of `TestEachKindIsCarriedOrRefused`.
 | JVM, 200 threads | 47 | 58 | 4.4 |
 | A thread that rewrites 8 MiB without pause, over a link of 250 MiB/s | 4.6 | 7.7 | |
 
+Those are from before the fix for files' areas. One run after it gave medians of 6.4, 75, 67 and 6.6 ms, and at worst 8.7, 89, 84 and 10. Other work shared the machine, so how much of that is the fix's cost is not known.
+
 So only the small redis is within its target of 10 ms. The targets for the next two are 15 and 20. The connections cost 53 µs each, on one thread. The JVM's freeze has not been profiled, and its program here is another than the prototype's.
 
 ## What failed, and wrong guesses
@@ -61,7 +63,7 @@ So only the small redis is within its target of 10 ms. The targets for the next 
 - `IPV6_V6ONLY` cannot be carried for a connection. A bind to one address turns it on, and it cannot be changed afterwards.
 - The first version read the source's clocks at the end of the last round. The target then waited out its whole lag inside the freeze.
 - The first version ignored the preface's delay. On crowded cores that reached 143 ms, once in about 95 runs of one test, and the move was refused.
-- `TestChurnLosesNothing` once found a page of a private file mapping that differed, in about 250 runs. The likely cause: after `MADV_DONTNEED`, a write's first fault makes a fresh copy of the file's page that is still marked as protected, and a freeze can come before the second fault. So that mark cannot be trusted in a file's area.
+- `TestChurnLosesNothing` once found a page of a private file mapping that differed, after many clean runs. After `MADV_DONTNEED`, a write's first fault makes a fresh copy of the file's page that is still marked as protected, and a freeze can come before the second fault. A test aimed at that window failed 10 times of 10. The freeze now sends every page that the process has written in a file's area, and the test passes. Comparing hashes would send fewer.
 - The first JVM was refused for two bits of its memory's flags that nobody had listed: it sets `coredump_filter`. That is refusal by default at work, and the filter is now carried.
 - A dropped uid looked carried, by the program's own account. The comparison by BTF showed that its sockets belonged to root. They now get their owner.
 
@@ -69,7 +71,7 @@ So only the small redis is within its target of 10 ms. The targets for the next 
 
 Each of these can give a wrong answer, and must be carried or refused before the engine is used.
 
-1. **No `Witness` exists in the product.** Without it, whatever the records omit is lost in silence: socket options outside `socketOptions`, a listener's buffer sizes, I/O priority, the subreaper flag, sessions, `SEM_UNDO`, session keyrings, security labels, the contents of seccomp filters, AMX's permission, a lock that only a mapping holds, and namespaces that the process made for itself.
+1. **Nothing implements `Witness` yet;** `internal/linux/kernelstate` is meant to. Without it, whatever the records omit is lost in silence: socket options outside `socketOptions`, a listener's buffer sizes, I/O priority, the subreaper flag, sessions, `SEM_UNDO`, session keyrings, security labels, the contents of seccomp filters, AMX's permission, a lock that only a mapping holds, and namespaces that the process made for itself.
 2. **A wait with a relative timeout starts again,** and so ends late, at the target. A timed `epoll_wait` also does so at the source, at each stop. The CRIU path has the deadlines (`hidden.Thread.Restart`); use its way.
 3. **Mapped files are trusted by their paths,** and open files by path and size. A mapped file that `part/files` replaces after a round stays the old one in the standby.
 4. **Files are opened with the standby's privileges,** before it drops them, so `f_cred` is root's.
