@@ -10,6 +10,10 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
+| [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and what containers on workers still need |
+| [standby](standby.md) | A second engine, which builds the task on its target while it runs: design, figures and what is left |
+| [kernel-state](kernel-state.md) | Comparing a process with its standby by the kernel's own types, and what a move by CRIU changes |
+| [independent-test-of-pods](independent-test-of-pods.md) | An independent test of the fixes to pods |
 | **The store** | |
 | [drain-scheduler](drain-scheduler.md) | One mechanism for a drain's pace, which says what binds |
 | [zones](zones.md) | Preferring a zone, and losing one |

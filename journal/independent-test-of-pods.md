@@ -52,3 +52,8 @@ These were only read.
 
 Reading found no way for an eviction that is let through, or the handover's dry run, to delete a living pod.
 The standby passes every probe of a pod that it has no will for, while both the agent and `perch-services` are away. By the code, that includes a pod with one container that keeps crashing. It was not played.
+
+## The two regressions' fixes
+
+- A process that holds a *directory* of a projected volume is refused again, as in 0.6. Only an open file outlasts the removal of its version.
+- The preference that avoids a failed node now also names `failed-moves.perch.example`, and only a term with that name is replaced. Telling it by its shape was a guess.

@@ -133,6 +133,7 @@ func TestATwinShunsTheNodesThatHaveFailedItsMove(t *testing.T) {
 					shunned = append(shunned, r.Values...)
 				}
 			}
+			shunned = slices.DeleteFunc(shunned, func(node string) bool { return node == shunMark })
 			if !slices.Equal(shunned, failed) {
 				w.Errorf("after failures on %v, its twin shuns %v", failed, shunned)
 			}

@@ -272,13 +272,15 @@ func avoid(spec *corev1.PodSpec, node, last string) {
 	}
 }
 
+// shunMark is no node's name. It tells the preference that shun adds from one that the pod's owner wrote.
+const shunMark = "failed-moves.perch.example"
+
 // shun has the scheduler prefer any other node to these, in the place of those that the pod's last move shunned. It does
 // not rule them out, since a failure may pass, and there may be no other node.
 func shun(affinity *corev1.NodeAffinity, nodes []string) {
 	const greatestWeight = 100
 	ours := func(t corev1.PreferredSchedulingTerm) bool {
-		return t.Weight == greatestWeight && len(t.Preference.MatchExpressions) == 0 && len(t.Preference.MatchFields) > 0 &&
-			!slices.ContainsFunc(t.Preference.MatchFields, func(r corev1.NodeSelectorRequirement) bool { return r.Operator != corev1.NodeSelectorOpNotIn })
+		return slices.ContainsFunc(t.Preference.MatchFields, func(r corev1.NodeSelectorRequirement) bool { return slices.Contains(r.Values, shunMark) })
 	}
 	preferred := &affinity.PreferredDuringSchedulingIgnoredDuringExecution
 	*preferred = slices.DeleteFunc(*preferred, ours)
@@ -286,7 +288,7 @@ func shun(affinity *corev1.NodeAffinity, nodes []string) {
 		return
 	}
 	term := corev1.PreferredSchedulingTerm{Weight: greatestWeight}
-	for _, node := range nodes { // The API takes one name in each requirement.
+	for _, node := range append(slices.Clone(nodes), shunMark) { // The API takes one name in each requirement.
 		term.Preference.MatchFields = append(term.Preference.MatchFields, corev1.NodeSelectorRequirement{
 			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
 		})

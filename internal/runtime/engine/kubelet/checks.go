@@ -105,9 +105,12 @@ func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
 	if err != nil {
 		return err
 	}
-	isCarried := func(version string) bool {
+	isCarried := func(p procfs.Proc, path, version string) bool {
+		// A version that is sent is removed once the twin's has been announced. An open file outlasts that, and a directory's entries do not.
+		info, err := os.Stat(fmt.Sprintf("/proc/%d/root%s", p.PID, path))
+		isFile := err == nil && !info.IsDir()
 		for _, v := range sent {
-			if "/"+v[0].Path == version {
+			if isFile && "/"+v[0].Path == version {
 				return true
 			}
 		}
@@ -127,7 +130,7 @@ func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
 			paths, _ := p.FileDescriptorTargets() // it may have ended
 			dir, _ := p.Cwd()
 			for _, path := range append(paths, dir) {
-				if version := timed.FindString(path); version != "" && !strings.HasSuffix(path, " (deleted)") && !isCarried(version) {
+				if version := timed.FindString(path); version != "" && !strings.HasSuffix(path, " (deleted)") && !isCarried(p, path, version) {
 					return fmt.Errorf("container %s has %s open, and its twin gets that volume afresh; close it", r.Pod.Name, timed.ReplaceAllString(path, ""))
 				}
 			}
