@@ -20,21 +20,33 @@ By the code, a program that has only remembered a resolved path in such a volume
 `holds-namespace-deleted-between-hops-ends` is new, and shows that a twin's finalizer does not strand its namespace. Its control was not played. These all exited 0:
 
 - `cancel-between-hops-deletes-the-pod`
+- `copy-hides-a-failed-network-probe`
+- `drain-deletes-a-drivers-workers`
 - `eviction-says-a-pod-has-moved-that-stays`
 - `excused-probe-makes-an-unready-pod-ready`
 - `freeze-without-perch-services-fails-a-liveness-probe`
 - `holds-namespace-deleted-between-hops-ends`
 - `holds-pod-between-hops-ends-with-its-owner`
+- `job-that-ends-in-mid-move-runs-again`
+- `label-policy-keeps-an-old-record-in-its-budget`
 - `label-policy-strands-a-moved-pod`
+- `move-makes-an-unready-pod-ready`
 - `moved-pod-never-hears-of-its-new-token`, only its control
 - `moved-pod-reads-that-it-has-no-labels`
+- `moved-pods-secret-outlasts-it`
 - `orphaned-statefulset-loses-its-moved-pod`
 - `other-policy-hides-the-hold`
+- `pod-deleted-between-hops-comes-back`
 - `pod-deleted-between-hops-skips-its-finalizer`
 - `pod-move-deletes-what-the-pod-owns`
+- `pod-that-ends-between-hops-is-deleted`
 - `pod-that-watches-its-token-never-moves`, only its control
 - `preempted-twin-kills-its-pod`
+- `second-hop-undoes-changes-to-a-pod`
 - `statefulset-scaled-to-zero-keeps-its-moved-pod`
+- `stopped-agent-fails-a-pods-liveness-probe`
+- `tenants-pod-with-a-liveness-probe-never-moves`
+- `twin-deleted-without-a-controller-kills-its-pod`
 
 The other scripts of `pods-rig.sh`, which are most of them, were not played.
 
