@@ -124,3 +124,5 @@ The tests lack: a mover killed at random instants outside the freeze, the target
 2. Read watches by BPF, from each file. `kcmp` walks the set for each watch.
 3. Stop threads on several tracers, the idle ones first, and send idle threads' registers ahead.
 4. Copy scattered pages with one call, and on several threads.
+
+The engine is commit adcb16b6. It was taken out again at once, since it changes code that CRIU's moves use, and neither `tests/memory` nor the scripts have run with it. Cherry-pick it to go on.
