@@ -126,26 +126,8 @@ func (d *dispatcher) launch(spec moverSpec, link *link) error {
 	if err != nil {
 		return err
 	}
-	cmd := helperCommand(moverCommand, string(text))
-	if spec.Kind == containerKind {
-		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
-		return d.start(cmd, spec.Socket, spec.Task, nil)
-	}
-	return d.start(cmd, spec.Socket, spec.Task, link)
-}
-
-// helperCommand returns one that has this binary run Main, in a session of its own.
-func helperCommand(args ...string) *exec.Cmd {
-	cmd := exec.Command("/proc/self/exe", append([]string{Command}, args...)...)
-	cmd.Args[0], cmd.Dir, cmd.SysProcAttr = "perch", "/", &syscall.SysProcAttr{Setsid: true}
-	return cmd
-}
-
-// start starts a process that takes steps at a socket, in the namespaces of a program's supervisor if that is not nil. It
-// leaves the calling thread unfit for other work.
-func (d *dispatcher) start(cmd *exec.Cmd, socket string, t mover.Task, supervisor *link) error {
-	// The socket is made here, so it takes calls before the process has begun.
-	listener, err := listen(socket, "unixpacket")
+	// The socket is made here, so it takes calls before the mover has begun.
+	listener, err := listen(spec.Socket, "unixpacket")
 	if err != nil {
 		return err
 	}
@@ -155,8 +137,10 @@ func (d *dispatcher) start(cmd *exec.Cmd, socket string, t mover.Task, superviso
 		return err
 	}
 	defer func() { _ = stderr.Close() }()
-	go d.passComplaints(t, complaints)
-	cmd.Stderr, cmd.ExtraFiles = stderr, []*os.File{listener}
+	go d.passComplaints(spec.Task, complaints)
+	cmd := exec.Command("/proc/self/exe", Command, moverCommand, string(text))
+	cmd.Args[0], cmd.Dir, cmd.Stderr, cmd.ExtraFiles = "perch", "/", stderr, []*os.File{listener}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if d.cgroup != "" {
 		done, err := makeOrdinary(cmd, d.cgroup)
 		if err != nil {
@@ -164,10 +148,10 @@ func (d *dispatcher) start(cmd *exec.Cmd, socket string, t mover.Task, superviso
 		}
 		defer done()
 	}
-	if supervisor != nil {
-		if err := supervisor.enter(); err != nil {
-			return fmt.Errorf("enter the program's namespaces: %w", err)
-		}
+	if spec.Kind == containerKind {
+		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
+	} else if err := link.enter(); err != nil {
+		return fmt.Errorf("enter the program's namespaces: %w", err)
 	}
 	if err := cmd.Start(); err != nil {
 		return err

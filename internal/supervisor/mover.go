@@ -28,7 +28,6 @@ import (
 // It keeps nothing that its next process needs.
 type Mover struct {
 	dispatcher
-	checker checker
 	logDir  string
 	dataDir string
 	cluster string
@@ -162,12 +161,6 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (mover.Report, error) {
 	}
 	if err != nil {
 		return mover.Report{}, err
-	}
-	if t.Container != "" && !exists(moverPath(t)) {
-		report, err := m.checker.check(ctx, &m.dispatcher, t)
-		if !errors.Is(err, mover.ErrUnreachable) || ctx.Err() != nil {
-			return report, err
-		}
 	}
 	return m.dispatcher.Check(ctx, t)
 }

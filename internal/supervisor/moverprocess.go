@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -37,11 +36,20 @@ type moverSpec struct {
 
 // runMover is the process that checks or moves one task. It ends with the check or the move.
 func runMover(text string) error {
+	runtime.LockOSThread() // others take the first thread's user and namespaces for the process's
+	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
 	var spec moverSpec
 	if err := json.Unmarshal([]byte(text), &spec); err != nil {
 		return fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
-	listener, err := beginMover()
+	if err := unix.CloseRange(listenerFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
+	if err := exposeToOOMKiller(); err != nil {
+		return err
+	}
+	listener, err := inheritedListener(listenerFD)
 	if err != nil {
 		return err
 	}
@@ -65,20 +73,6 @@ func runMover(text string) error {
 	}()
 	mover.Serve(ctx, listener, s)
 	return s.do(func() error { return nil }) // which waits for a move's tidying
-}
-
-// beginMover readies a process that a dispatcher has started, and returns its listener.
-func beginMover() (*net.UnixListener, error) {
-	runtime.LockOSThread() // others take the first thread's user and namespaces for the process's
-	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
-	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
-	if err := unix.CloseRange(listenerFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
-		return nil, os.NewSyscallError("close_range", err)
-	}
-	if err := exposeToOOMKiller(); err != nil {
-		return nil, err
-	}
-	return inheritedListener(listenerFD)
 }
 
 // exposeToOOMKiller gives up the agent's protection. Only a new process can do that before it has children.

@@ -36,9 +36,7 @@ func linkPath(t mover.Task) string { return filepath.Join(t.Dir, "link", socketN
 func hasLink(t mover.Task) bool { return t.Token != "" && exists(linkPath(t)) }
 
 // supervisedMoverPath is where the mover of such a copy listens.
-func supervisedMoverPath(t mover.Task) string { return filepath.Join(moverDir(t.Dir), socketName(t)) }
-
-func moverDir(dir string) string { return filepath.Join(dir, "move") }
+func supervisedMoverPath(t mover.Task) string { return filepath.Join(t.Dir, "move", socketName(t)) }
 
 // moverPath returns where a copy's mover listens, or would if it had one. A mover that has died leaves its socket there.
 func moverPath(t mover.Task) string {

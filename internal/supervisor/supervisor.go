@@ -62,9 +62,6 @@ func Main(args []string) (code int, err error) {
 	if len(args) == 2 && args[0] == moverCommand {
 		return 0, runMover(args[1])
 	}
-	if slices.Equal(args, []string{checkerCommand}) {
-		return 0, runChecker()
-	}
 	if slices.Equal(args, criu.RechargeCommand[1:]) {
 		return 0, criu.Recharge()
 	}

@@ -58,3 +58,5 @@ Each test in `tests/containers` whose name has `OutlivesItsMoverAtEveryStep` lea
 - **An agent of 0.6 knows only the supervisor's socket.** A new supervisor answers there, and passes each step to a mover, which it starts if there is none. So going back works even in mid-move, and no cluster version is needed.
 
 **Not measured:** what the split adds to a program's freeze. It is three calls to the supervisor, the record of files, and the notes that only containers wrote before. Each check of a program now starts a process, as a container's did.
+
+One process for all checks of containers, with its own journal file, is commit 642459b5. It was taken out again at once, since the containers' scripts have not run with it. Cherry-pick it to go on.

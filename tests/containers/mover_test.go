@@ -238,21 +238,3 @@ func TestAProgramMovesUnderItsOwnLimits(t *testing.T) {
 		})
 	}
 }
-
-func TestAContainersChecksNeedNoMoverAndOutliveTheirProcess(t *testing.T) {
-	s, id := runtimes["containerd"](t, withKillableMovers)
-	s.dial(id, 7)
-	dryRun := func() (steps []string) {
-		if plan := s.perch("drain", s.a.name, "--dry-run"); !strings.Contains(plan, "1 live") {
-			t.Fatal("the dry run says:", plan)
-		}
-		return s.a.takeSteps()
-	}
-	s.equal("the steps of a dry run", strings.Join(dryRun(), ", "), "mover: check")
-	killed := s.a.killAt("mover: check")
-	if steps := dryRun(); !killed() || !slices.Contains(steps, "mover: started") {
-		t.Errorf("after the checker's death, the steps were %q", steps)
-	}
-	s.equal("the steps of the next", strings.Join(dryRun(), ", "), "mover: check")
-	s.eventually("the checker has ended", func() bool { return !s.a.runs("perch supervise") })
-}
