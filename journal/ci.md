@@ -95,3 +95,5 @@ The first count was meant not to depend on the clock, and does a little. We have
 
 The counts come from the records that `perf_event_open` gives a profiler, for each machine's cgroup. `strace` cannot trace what CRIU traces, tracepoints on system calls slow the whole machine, and BPF's own ids are shared with other tests.
 What those records cost the benchmark was not measured. The limits are today's costs, so they only keep a move from getting dearer. They miss the look at other processes, which was 0.6's largest cost, and which starts nothing.
+
+A closer packing of jobs, which by arithmetic saves a minute, is commit 3e075b0e. It was taken out again at once, since it has had no whole run. Cherry-pick it to go on.
