@@ -203,3 +203,12 @@ They had 17 failures. Only one came by chance.
 | `TestAFreezeWaitsForTheLastRealProbe` | The queue's fault. It put a checksum in each test binary's name, and Linux keeps 15 bytes of a process's name, by which the test finds itself. Binaries now have the names that `go test` gives them. |
 | `TestATaskOutlivesItsMoversDeathAtEveryStep`, under both runcs | It was new, and its case `podman-cold` failed in both. It passed in the next run, with the fixes that came between. |
 | `TestCRIULeavesNothingOfAContainerThatWaitedForItsLock` | The test was wrong. It looked for its container's process by name just after "ready", when the shell executes `sleep` and has another name for a moment. It now waits for the name. |
+
+## TestAProgramMovesUnderItsOwnLimits
+
+Its case of `ulimit -n 64` failed once in CI, with CRIU's `send_fds failed (-109)`. That is `ETOOMANYREFS`. By reading, Linux compares the descriptors that the *user* has in flight, on the whole machine,
+with the sender's limit, and CRIU sends from inside the program. Other jobs are root too. The queue now runs the test with nothing beside it; the test is unchanged. The failure was not reproduced.
+
+**Still open, and not yet on the list:** a real program with a low limit can meet the same abort, and runs on. Raising its soft limit further for the dump would cure all but a low hard limit.
+
+**Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four.
