@@ -194,3 +194,12 @@ func flagClock(clock uint32, options uint8) uint32 {
 	}
 	return clock &^ 1
 }
+
+// ReadOptions returns the parts of a [Socket] that the program has set, for a caller that reads the rest by other means.
+// Unlike [Dump], it does not put the socket into repair mode.
+func ReadOptions(fd int) (o *Options, interactive bool, err error) {
+	c := calls{fd: fd}
+	o = c.options()
+	interactive = c.get(unix.SOL_TCP, unix.TCP_QUICKACK) == 0
+	return o, interactive, c.err
+}

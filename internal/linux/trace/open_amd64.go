@@ -19,7 +19,17 @@ import (
 
 // OpenIn has a running process make a call that opens a file, and takes that file from it. The process runs on unharmed
 // even if the caller is killed meanwhile: the code that it is given closes the file, and leads back to where it was.
-func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
+func OpenIn(pid int, number, arg uint64) (*os.File, error) {
+	return openIn(pid, NewCall(number, arg), (*group).stop)
+}
+
+// OpenInRepeating is OpenIn after which no wait fails with EINTR. One with a timeout begins anew instead.
+func OpenInRepeating(pid int, number, arg uint64) (*os.File, error) {
+	return openIn(pid, NewCall(number, arg), (*group).stopRepeating)
+}
+
+func openIn(pid int, call Call, stop func(*group, int) error) (file *os.File, err error) {
+	number, arg := call.Number, call.Args[0]
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("pidfd_open", err)
@@ -34,7 +44,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if err := all.stop(pid); err != nil { // or another thread might fork while the file is open
+		if err := stop(&all, pid); err != nil { // or another thread might fork while the file is open
 			return err
 		}
 		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}

@@ -1,0 +1,104 @@
+//go:build amd64
+
+package standby
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clocks are readings of the clocks that differ between hosts.
+type Clocks struct{ Monotonic, Boot time.Duration }
+
+// readClocks returns what a process would read now.
+func readClocks(pid int) (Clocks, error) {
+	offsets, err := clockOffsets(pid)
+	if err != nil {
+		return Clocks{}, err
+	}
+	host, err := hostClocks()
+	return Clocks{host.Monotonic + offsets.Monotonic, host.Boot + offsets.Boot}, err
+}
+
+// hostClocks returns those of the first time namespace, which the kernel itself uses.
+func hostClocks() (Clocks, error) {
+	offsets, err := clockOffsets(os.Getpid())
+	if err != nil {
+		return Clocks{}, err
+	}
+	var monotonic, boot unix.Timespec
+	err = errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic), unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot))
+	return Clocks{time.Duration(monotonic.Nano()) - offsets.Monotonic, time.Duration(boot.Nano()) - offsets.Boot}, err
+}
+
+func clockOffsets(pid int) (Clocks, error) {
+	text, err := os.ReadFile(procPath(pid, "timens_offsets"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Clocks{}, refuse("the kernel has no time namespaces, or the process has ended")
+	}
+	if err != nil {
+		return Clocks{}, err
+	}
+	var monotonic, boot unix.Timespec
+	_, err = fmt.Sscanf(string(text), "monotonic %d %d\nboottime %d %d", &monotonic.Sec, &monotonic.Nsec, &boot.Sec, &boot.Nsec)
+	return Clocks{time.Duration(monotonic.Nano()), time.Duration(boot.Nano())}, err
+}
+
+// longestDelay bounds the harm of hosts whose times of day disagree.
+const longestDelay = 10 * time.Second
+
+// UnshareClocks gives the calling thread's next children a time namespace with the source's clocks. It is for a [Launcher].
+// The time of day tells how long ago those were read.
+func (id Identity) UnshareClocks() error {
+	host, err := hostClocks()
+	if err != nil {
+		return err
+	}
+	delay := min(max(time.Since(id.ReadAt), 0), longestDelay)
+	c := Clocks{id.Clocks.Monotonic + delay, id.Clocks.Boot + delay}
+	if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {
+		return os.NewSyscallError("unshare", err)
+	}
+	monotonic, boot := unix.NsecToTimespec(int64(c.Monotonic-host.Monotonic)), unix.NsecToTimespec(int64(c.Boot-host.Boot))
+	text := fmt.Appendf(nil, "monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boot.Sec, boot.Nsec)
+	return os.WriteFile(procPath(unix.Gettid(), "timens_offsets"), text, 0)
+}
+
+// clockKind sees to it that no clock goes back. A namespace's offsets are fixed before its first process starts, so the
+// standby's clocks lag if this host's time of day does. The freeze usually outlasts that.
+type clockKind struct{}
+
+// longestClockWait bounds what that lag may add to the freeze, and furthestClockLead how far the clocks may jump forward.
+const longestClockWait, furthestClockLead = 100 * time.Millisecond, time.Minute
+
+func (clockKind) send(s *Source) error {
+	if !s.frozen {
+		return nil
+	}
+	return s.put(s.stoppedAt)
+}
+
+func (clockKind) receive(t *Standby) error {
+	if !t.frozen {
+		return nil
+	}
+	var frozen Clocks
+	if err := t.get(&frozen); err != nil {
+		return err
+	}
+	now, err := readClocks(t.pid)
+	if err != nil {
+		return err
+	}
+	lag := max(frozen.Monotonic-now.Monotonic, frozen.Boot-now.Boot)
+	if lag > longestClockWait || lag < -furthestClockLead {
+		return refuse("the standby's are %v behind", lag)
+	}
+	time.Sleep(lag)
+	return nil
+}

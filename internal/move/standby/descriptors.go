@@ -1,0 +1,274 @@
+//go:build amd64
+
+package standby
+
+import (
+	"encoding/gob"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/peek"
+)
+
+// A fileRecord is a descriptor and its open file. Each of its last parts means something for only one type of file.
+type fileRecord struct {
+	FD      uint64 `kernel:"(descriptor)"`
+	Address uint64 `kernel:"(address)"`
+	Flags   uint64 `kernel:"f_flags"`
+	Offset  uint64 `kernel:"f_pos"`
+	Inode   uint64 `kernel:"f_inode"`
+	Mode    uint64 `kernel:"f_inode.i_mode"`
+	User    uint64 `kernel:"f_inode.i_uid"`
+	Group   uint64 `kernel:"f_inode.i_gid"`
+	Device  uint64 `kernel:"f_inode.i_rdev"`
+	Magic   uint64 `kernel:"f_inode.i_sb.s_magic"`
+	Locks   uint64 `kernel:"f_inode.i_flctx"`
+	// Name is the start of the name of an anonymous file, such as "[eventfd]".
+	Name [2]uint64 `kernel:"f_path.dentry.d_name.name>list_head:next"`
+
+	EventFlags uint64 `kernel:"private_data>eventfd_ctx:flags"`
+	TimerClock uint64 `kernel:"private_data>timerfd_ctx:clockid"`
+	Pipe       pipeRecord
+	Socket     socketRecord
+}
+
+func (r *fileRecord) fd() int { return int(r.FD) }
+
+func (r *fileRecord) isAnonymous(name string) bool {
+	return r.Magic == unix.ANON_INODE_FS_MAGIC && unix.ByteSliceToString(bytesOf(&r.Name)) == name
+}
+
+// An openFile is the state of one type of file. Each type has a source file, and a row in fileTypes.
+type openFile interface {
+	// read fills it in from the frozen source. It returns a Refusal for what it does not carry.
+	read(s *Source, r *fileRecord) error
+	// open adds the calls that make the file, and returns the descriptor that they will give.
+	open(table *descriptorTable, d *descriptor) int
+	// fill gives the file its state, once every descriptor is in place. The calls that it adds are made after every fill.
+	fill(t *Standby, d *descriptor) error
+}
+
+// fileTypes has every type that is carried. A descriptor that none claims is refused.
+var fileTypes = []struct {
+	name   string
+	claims func(*fileRecord) bool
+	empty  func() openFile
+}{
+	{"path", claimsPath, func() openFile { return new(pathFile) }},
+	{"pipe", claimsPipe, func() openFile { return new(pipeEnd) }},
+	{"eventfd", claimsEventCounter, func() openFile { return new(eventCounter) }},
+	{"timerfd", claimsTimer, func() openFile { return new(timerFile) }},
+	{"epoll", claimsEpoll, func() openFile { return new(epollSet) }},
+	{"tcp", claimsTCP, func() openFile { return new(tcpSocket) }},
+	{"orphaned unix", claimsOrphanedSocket, func() openFile { return new(orphanedSocket) }},
+}
+
+func init() {
+	for _, t := range fileTypes {
+		gob.RegisterName("standby "+t.name, t.empty())
+	}
+}
+
+// A descriptor has a File, or else is a duplicate of an earlier one.
+type descriptor struct {
+	FD, Original int
+	Flags        uint64
+	CloseOnExec  bool
+	File         openFile
+	// Owner is the user and group of a socket or a pipe, which would otherwise be root's. Firewalls match a socket's.
+	Owner [2]uint64
+}
+
+// descriptorKind carries descriptors. The rounds only check their types and make room for them. They are made in the
+// freeze, when the task's files have arrived and its packets are held.
+type descriptorKind struct{ tableSize uint64 }
+
+type descriptorMessage struct {
+	TableSize   uint64
+	Descriptors []descriptor
+}
+
+func (*descriptorKind) send(s *Source) error {
+	records, err := peek.OfProcess[fileRecord](s.engine.files, s.pid)
+	if err != nil {
+		return err
+	}
+	m := descriptorMessage{TableSize: s.process.TableSize}
+	originals := make(map[uint64]int, len(records))
+	closeOnExec, err := s.readCloseOnExec(records)
+	if err != nil {
+		return err
+	}
+	for i := range records {
+		r := &records[i]
+		file := claim(r)
+		if file == nil || r.Flags&unix.O_ASYNC != 0 {
+			name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // The name is only for people.
+			return refuse("descriptor %d is %s, of a type or with a setting that is not carried", r.FD, name)
+		}
+		if !s.frozen {
+			continue
+		}
+		d := descriptor{FD: r.fd(), Flags: r.Flags, CloseOnExec: closeOnExec[r.FD/64]>>(r.FD%64)&1 != 0}
+		original, isDuplicate := originals[r.Address]
+		if isDuplicate {
+			d.Original = original
+		} else {
+			if err := file.read(s, r); err != nil {
+				return err
+			}
+			originals[r.Address], d.File = d.FD, file
+			if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC {
+				d.Owner = [2]uint64{r.User, r.Group}
+			}
+		}
+		m.Descriptors = append(m.Descriptors, d)
+	}
+	if s.frozen {
+		if err := checkPipes(records); err != nil {
+			return err
+		}
+	}
+	return s.putNow(m)
+}
+
+func claim(r *fileRecord) openFile {
+	for _, t := range fileTypes {
+		if t.claims(r) {
+			return t.empty()
+		}
+	}
+	return nil
+}
+
+// readCloseOnExec returns a bit for each descriptor of a frozen process.
+func (s *Source) readCloseOnExec(records []fileRecord) (bits []uint64, err error) {
+	if !s.frozen || len(records) == 0 {
+		return nil, nil
+	}
+	bits = make([]uint64, records[len(records)-1].FD/64+1)
+	for i := range bits {
+		if bits[i], err = s.engine.word(s.process.CloseOnExec+8*uint64(i), 8); err != nil {
+			return nil, err
+		}
+	}
+	return bits, nil
+}
+
+// infoLines returns the rest of each line that starts with a key, in what /proc says of a descriptor.
+func (s *Source) infoLines(fd int, key string) (values []string, err error) {
+	text, err := os.ReadFile(procPath(s.pid, "fdinfo/%d", fd))
+	for line := range strings.Lines(string(text)) {
+		if value, ok := strings.CutPrefix(line, key); ok {
+			values = append(values, strings.TrimSpace(value))
+		}
+	}
+	return values, err
+}
+
+func (k *descriptorKind) receive(t *Standby) error {
+	var m descriptorMessage
+	if err := t.get(&m); err != nil {
+		return err
+	}
+	if err := k.growTable(t, m.TableSize); err != nil {
+		return err
+	}
+	table := descriptorTable{stub: t.stub, pipes: map[uint64]int{}}
+	for i := range m.Descriptors {
+		table.add(&m.Descriptors[i])
+	}
+	if err := t.stub.run(t.pid); err != nil {
+		return err
+	}
+	// A listener cannot bind a port that a connection has, so connections are last.
+	for _, connections := range []bool{false, true} {
+		for i := range m.Descriptors {
+			d := &m.Descriptors[i]
+			if socket, ok := d.File.(*tcpSocket); d.File == nil || connections != (ok && socket.Connection != nil) {
+				continue
+			}
+			if err := d.File.fill(t, d); err != nil {
+				return err
+			}
+		}
+	}
+	return t.stub.run(t.pid)
+}
+
+// growTable makes room ahead, since a table that grows under several threads waits for RCU.
+func (k *descriptorKind) growTable(t *Standby, size uint64) error {
+	if size <= k.tableSize {
+		return nil
+	}
+	k.tableSize = size
+	var limit unix.Rlimit
+	if err := unix.Prlimit(t.pid, unix.RLIMIT_NOFILE, nil, &limit); err != nil {
+		return os.NewSyscallError("prlimit", err)
+	}
+	t.stub.add(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.stub.placeWords(limit.Max, limit.Max))
+	t.stub.expect(0, unix.SYS_EVENTFD2, 0, 0)
+	t.stub.add(unix.SYS_DUP3, 0, min(size, limit.Max)-1, 0)
+	t.stub.add(unix.SYS_CLOSE_RANGE, 0, size, 0)
+	return t.stub.run(t.pid)
+}
+
+// A descriptorTable foresees the standby's descriptors, so that one list of calls can make them all. It takes them in
+// rising order.
+type descriptorTable struct {
+	stub *stub
+	// free has the gaps below end, in order.
+	free []int
+	end  int
+	// pipes has a descriptor for each pipe that has been made.
+	pipes map[uint64]int
+}
+
+// lowest returns the descriptor that the nth call from now will give, counting from zero.
+func (table *descriptorTable) lowest(n int) int {
+	if n < len(table.free) {
+		return table.free[n]
+	}
+	return table.end + n - len(table.free)
+}
+
+// create adds a call that opens one file.
+func (table *descriptorTable) create(number uint64, args ...uint64) int {
+	table.stub.expect(table.lowest(0), number, args...)
+	return table.lowest(0)
+}
+
+// createPair adds a call that opens two files, and whose last argument is for them. It keeps the first or the second.
+func (table *descriptorTable) createPair(keep int, number uint64, args ...uint64) int {
+	table.stub.add(number, append(slices.Clip(args), table.stub.placeWords(0))...)
+	table.stub.add(unix.SYS_CLOSE, uint64(table.lowest(1-keep)))
+	return table.lowest(keep)
+}
+
+func (table *descriptorTable) add(d *descriptor) {
+	s, fd := table.stub, uint64(d.FD)
+	if d.File == nil {
+		s.add(unix.SYS_DUP3, uint64(d.Original), fd, 0)
+	} else {
+		if got := d.File.open(table, d); got != d.FD {
+			s.add(unix.SYS_DUP3, uint64(got), fd, 0)
+			s.add(unix.SYS_CLOSE, uint64(got))
+		}
+		if d.Flags&unix.O_PATH == 0 {
+			s.add(unix.SYS_FCNTL, fd, unix.F_SETFL, d.Flags)
+		}
+	}
+	if d.Owner != [2]uint64{} {
+		s.add(unix.SYS_FCHOWN, fd, d.Owner[0], d.Owner[1])
+	}
+	if d.CloseOnExec {
+		s.add(unix.SYS_FCNTL, fd, unix.F_SETFD, unix.FD_CLOEXEC)
+	}
+	for ; table.end < d.FD; table.end++ {
+		table.free = append(table.free, table.end)
+	}
+	table.end++
+}

@@ -1,0 +1,132 @@
+//go:build amd64
+
+package standby
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/peek"
+)
+
+// An Engine has what every move on a host shares. Opening one takes a few hundred milliseconds, so keep it. It is safe for
+// concurrent use.
+type Engine struct {
+	process, threads, areas, files *ebpf.Program
+	words                          *peek.Reader
+	// level is the depth of the caller's PID namespace.
+	level uint64
+	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
+	landlockWord int
+	restarts     map[uint64]string
+}
+
+// Open fails on a host that cannot use standbys.
+func Open() (*Engine, error) {
+	e := new(Engine)
+	if err := e.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("this host cannot use standbys: %w", err), e.Close())
+	}
+	return e, nil
+}
+
+func (e *Engine) load() (err error) {
+	b := peek.NewBuilder()
+	if e.process, err = loadIterator[processRecord](b, overThreads); err != nil {
+		return err
+	}
+	if e.threads, err = loadIterator[threadRecord](b, overThreads); err != nil {
+		return err
+	}
+	if e.areas, err = loadIterator[areaRecord](b, overAreas); err != nil {
+		return err
+	}
+	if e.files, err = loadIterator[fileRecord](b, overFiles); err != nil {
+		return err
+	}
+	words, err := peek.NewReader()
+	if err != nil {
+		return err
+	}
+	e.words = &words
+	if e.restarts, err = findRestartFunctions(); err != nil {
+		return err
+	}
+	return spare.Thread(e.calibrate)
+}
+
+// calibrate finds the caller's level, and Landlock's word. The kernel chooses that as it starts, so this thread enters a
+// domain and sees which word changes.
+func (e *Engine) calibrate() error {
+	before, err := readOne[threadRecord](e.threads, unix.Gettid())
+	if err != nil {
+		return err
+	}
+	e.level, e.landlockWord = before.Level, -1
+	rules := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK}
+	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), unsafe.Sizeof(rules), 0)
+	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP {
+		return nil
+	}
+	if errno != 0 {
+		return os.NewSyscallError("landlock_create_ruleset", errno)
+	}
+	defer closeDescriptor(int(ruleset))
+	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
+		return os.NewSyscallError("landlock_restrict_self", errno)
+	}
+	after, err := readOne[threadRecord](e.threads, unix.Gettid())
+	if err != nil {
+		return err
+	}
+	for word := range after.Security { // The first is taken, since later ones may be another object's.
+		if after.Security[word] != before.Security[word] {
+			e.landlockWord = word
+			return nil
+		}
+	}
+	return errors.New("a new Landlock domain changed nothing that can be seen")
+}
+
+// Close frees the engine, once its moves have ended.
+func (e *Engine) Close() error {
+	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close())
+	if e.words != nil {
+		err = errors.Join(err, e.words.Close())
+	}
+	return err
+}
+
+func readOne[T any](iterator *ebpf.Program, tid int) (record T, err error) {
+	all, err := peek.OfThread[T](iterator, tid)
+	if err != nil {
+		return record, err
+	}
+	if len(all) != 1 {
+		return record, fmt.Errorf("thread %d has ended", tid)
+	}
+	return all[0], nil
+}
+
+// word reads one of the kernel's.
+func (e *Engine) word(address uint64, size int32) (uint64, error) {
+	return e.words.Follow(address, []peek.Field{{Size: size}})
+}
+
+func procPath(pid int, format string, args ...any) string {
+	return fmt.Sprintf("/proc/%d/", pid) + fmt.Sprintf(format, args...)
+}
+
+// closeDescriptor is for one through which nothing has been written that a close could lose.
+func closeDescriptor(fd int) { _ = unix.Close(fd) }
+
+// bytesOf shows a value that has no pointers.
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}

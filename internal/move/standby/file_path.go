@@ -1,0 +1,137 @@
+//go:build amd64
+
+package standby
+
+import (
+	"math"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A pathFile is a regular file, a directory or a device like /dev/null, which is opened again by its name. Its contents
+// are not the engine's to carry.
+type pathFile struct {
+	Path   string
+	Offset uint64
+	// Size is a regular file's, which shows whether the target's has arrived.
+	Size    int64
+	Regular bool
+	Locks   []fileLock
+}
+
+// A fileLock is of a class that /proc names. It has no length if it reaches the file's end.
+type fileLock struct {
+	Class         string
+	Write         bool
+	Start, Length int64
+}
+
+func claimsPath(r *fileRecord) bool {
+	const memoryDevices, minorBits = 1, 20
+	const null, zero, full, random, urandom = 3, 5, 7, 8, 9
+	switch r.Mode & unix.S_IFMT {
+	case unix.S_IFCHR:
+		minor := r.Device - memoryDevices<<minorBits
+		return minor == null || minor == zero || minor == full || minor == random || minor == urandom
+	case unix.S_IFDIR: // An offset in a directory means nothing on another disk.
+		return r.Offset == 0 && storesFiles(r.Magic)
+	case unix.S_IFREG:
+		return storesFiles(r.Magic)
+	}
+	return false
+}
+
+func storesFiles(magic uint64) bool {
+	switch magic {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
+		unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
+		return true
+	}
+	return false
+}
+
+func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
+	link := procPath(s.pid, "fd/%d", r.FD)
+	if f.Path, err = resolve(s.pid, link); err != nil {
+		return err
+	}
+	info, err := os.Stat(link)
+	if err != nil {
+		return err
+	}
+	f.Offset, f.Size, f.Regular = r.Offset, info.Size(), info.Mode().IsRegular()
+	if r.Locks == 0 {
+		return nil
+	}
+	lines, err := s.infoLines(r.fd(), "lock:")
+	if err != nil {
+		return err
+	}
+	for _, line := range lines {
+		lock, ok := parseLock(line)
+		if !ok {
+			return refuse("%s has the lock or lease %q", f.Path, line)
+		}
+		f.Locks = append(f.Locks, lock)
+	}
+	return nil
+}
+
+// parseLock takes a line such as "1: POSIX ADVISORY WRITE 7 08:01:42 0 EOF".
+func parseLock(line string) (lock fileLock, ok bool) {
+	fields := strings.Fields(line)
+	if len(fields) != 8 || fields[1] != "FLOCK" && fields[1] != "POSIX" && fields[1] != "OFDLCK" {
+		return lock, false
+	}
+	start, err := strconv.ParseInt(fields[6], 10, 64)
+	if err != nil {
+		return lock, false
+	}
+	lock = fileLock{Class: fields[1], Write: fields[3] == "WRITE", Start: start}
+	if fields[7] == "EOF" {
+		return lock, true
+	}
+	last, err := strconv.ParseInt(fields[7], 10, 64)
+	lock.Length = last - start + 1
+	return lock, err == nil && last < math.MaxInt64
+}
+
+func (f *pathFile) open(table *descriptorTable, d *descriptor) int {
+	// O_NONBLOCK keeps the call from waiting, if the path leads to something else here. The flags are set afterwards.
+	return table.create(unix.SYS_OPEN, table.stub.place([]byte(f.Path)), d.Flags&^(unix.O_CREAT|unix.O_TRUNC|unix.O_EXCL)|unix.O_NONBLOCK)
+}
+
+// fill takes the locks, which must follow every close, since to close any descriptor of a file drops its POSIX locks.
+func (f *pathFile) fill(t *Standby, d *descriptor) error {
+	fd := uint64(d.FD)
+	if f.Regular {
+		info, err := os.Stat(procPath(t.pid, "fd/%d", fd))
+		if err != nil {
+			return err
+		}
+		if !info.Mode().IsRegular() || info.Size() != f.Size {
+			return refuse("%s has %d bytes here, and not %d", f.Path, info.Size(), f.Size)
+		}
+	}
+	if f.Regular && f.Offset != 0 {
+		t.stub.expect(int(f.Offset), unix.SYS_LSEEK, fd, f.Offset, unix.SEEK_SET)
+	}
+	for _, lock := range f.Locks {
+		whole, part := uint64(unix.LOCK_SH), unix.Flock_t{Type: unix.F_RDLCK, Start: lock.Start, Len: lock.Length}
+		if lock.Write {
+			whole, part.Type = unix.LOCK_EX, unix.F_WRLCK
+		}
+		switch lock.Class {
+		case "FLOCK":
+			t.stub.add(unix.SYS_FLOCK, fd, whole|unix.LOCK_NB)
+		case "POSIX":
+			t.stub.add(unix.SYS_FCNTL, fd, unix.F_SETLK, t.stub.place(bytesOf(&part)))
+		default:
+			t.stub.add(unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, t.stub.place(bytesOf(&part)))
+		}
+	}
+	return nil
+}

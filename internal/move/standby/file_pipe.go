@@ -1,0 +1,112 @@
+//go:build amd64
+
+package standby
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+type pipeRecord struct {
+	Files uint64 `kernel:"private_data>pipe_inode_info:files"`
+	Slots uint64 `kernel:"private_data>pipe_inode_info:max_usage"`
+}
+
+// A pipeEnd is an end of a pipe that has no end in another process.
+type pipeEnd struct {
+	// Pipe tells the source's pipes apart.
+	Pipe uint64
+	Size int
+	// Data is what waits, if this end reads.
+	Data []byte
+}
+
+func claimsPipe(r *fileRecord) bool {
+	return r.Magic == unix.PIPEFS_MAGIC && r.Flags&(unix.O_DIRECT|unix.O_PATH|unix.O_RDWR) == 0
+}
+
+// checkPipes refuses a pipe that has an open file which the process lacks.
+func checkPipes(records []fileRecord) error {
+	files := map[uint64]map[uint64]bool{}
+	for i := range records {
+		if r := &records[i]; claimsPipe(r) {
+			if files[r.Inode] == nil {
+				files[r.Inode] = map[uint64]bool{}
+			}
+			files[r.Inode][r.Address] = true
+		}
+	}
+	for i := range records {
+		if r := &records[i]; claimsPipe(r) && uint64(len(files[r.Inode])) != r.Pipe.Files {
+			return refuse("descriptor %d is a pipe with an end in another process", r.FD)
+		}
+	}
+	return nil
+}
+
+func (p *pipeEnd) read(s *Source, r *fileRecord) error {
+	p.Pipe, p.Size = r.Inode, int(r.Pipe.Slots)*pageSize
+	if r.Flags&unix.O_WRONLY != 0 {
+		return nil
+	}
+	return borrow(s.pidfd, r.fd(), p.peek)
+}
+
+// peek copies what waits, and leaves it there.
+func (p *pipeEnd) peek(own int) error {
+	size, err := unix.IoctlGetInt(own, unix.TIOCINQ)
+	if err != nil || size == 0 {
+		return os.NewSyscallError("ioctl", err)
+	}
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return os.NewSyscallError("pipe2", err)
+	}
+	defer closeDescriptor(ends[0])
+	defer closeDescriptor(ends[1])
+	if _, err := unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, p.Size); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	if _, err := unix.Tee(own, ends[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
+		return os.NewSyscallError("tee", err)
+	}
+	p.Data = make([]byte, size)
+	n, err := unix.Read(ends[0], p.Data)
+	if err == nil && n != size {
+		return refuse("only %d of a pipe's %d bytes can be read at once", n, size)
+	}
+	return os.NewSyscallError("read", err)
+}
+
+// open makes a pipe for its first end, and reaches that through /proc for any other.
+func (p *pipeEnd) open(table *descriptorTable, d *descriptor) int {
+	if first, ok := table.pipes[p.Pipe]; ok {
+		return table.create(unix.SYS_OPEN, table.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", first)), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
+	}
+	table.pipes[p.Pipe] = d.FD
+	got := table.createPair(int(d.Flags&unix.O_WRONLY), unix.SYS_PIPE)
+	table.stub.expect(p.Size, unix.SYS_FCNTL, uint64(got), unix.F_SETPIPE_SZ, uint64(p.Size))
+	return got
+}
+
+func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
+	if len(p.Data) == 0 {
+		return nil
+	}
+	own, err := unix.Open(procPath(t.pid, "fd/%d", d.FD), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer closeDescriptor(own)
+	waiting, err := unix.IoctlGetInt(own, unix.TIOCINQ)
+	if err != nil || waiting == len(p.Data) { // Another end that reads has brought the same data.
+		return os.NewSyscallError("ioctl", err)
+	}
+	n, err := unix.Write(own, p.Data)
+	if err != nil || n != len(p.Data) {
+		return refuse("a pipe took %d of its %d bytes: %v", n, len(p.Data), err)
+	}
+	return nil
+}

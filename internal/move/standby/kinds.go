@@ -1,0 +1,59 @@
+//go:build amd64
+
+package standby
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A kind is a kind of state. A move has one value of each at either end, which remembers the earlier rounds.
+type kind interface {
+	// send reads the source, and writes what the target needs. It returns a Refusal for what it does not carry. Unless the
+	// source is frozen, what it reads may be torn or gone, and the next round must mend that.
+	send(*Source) error
+	// receive reads what send wrote, and brings the standby into line. It returns a Refusal if the standby cannot be equal.
+	receive(*Standby) error
+}
+
+type namedKind struct {
+	name string
+	kind
+}
+
+// newKinds returns the kinds in the order of a round.
+func newKinds() []namedKind {
+	return []namedKind{
+		{"process", new(processKind)},  // It is first, since the others use its record.
+		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
+		{"areas", new(areaKind)},
+		{"pages", new(pageKind)},
+		{"threads", new(threadKind)}, // They are cloned from the first thread, which still has its privileges.
+		{"descriptors", new(descriptorKind)},
+		{"limits", new(limitKind)},           // They follow descriptors, which may lie above a limit that was lowered.
+		{"first thread", new(leaderKind)},    // It gives up its privileges here.
+		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
+		{"registers", new(registerKind)},     // This takes the stub away, so no later kind can make calls.
+		{"clocks", new(clockKind)},
+		{"state", new(readBackKind)}, // It is last, since it compares the finished standby.
+	}
+}
+
+// eachKind runs one end's half of a round.
+func eachKind(kinds []namedKind, f func(kind) error) error {
+	for _, k := range kinds {
+		if err := f(k.kind); err != nil {
+			return inKind(k.name, err)
+		}
+	}
+	return nil
+}
+
+// inKind says in which kind an error arose.
+func inKind(name string, err error) error {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		refusal.Kind = name
+		return err
+	}
+	return fmt.Errorf("carry the task's %s: %w", name, err)
+}

@@ -1,0 +1,375 @@
+//go:build amd64
+
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/peek"
+)
+
+func (k *task) mustMove() {
+	k.Helper()
+	if err := k.move(); err != nil {
+		k.Fatal(err)
+	}
+}
+
+func (k *task) mustRefuse(text string) {
+	k.Helper()
+	err := k.move()
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Error(), text) {
+		k.Fatalf("the move gave %v, and not a refusal with %q", err, text)
+	}
+}
+
+func TestEachKindIsCarriedOrRefused(t *testing.T) {
+	program := compile(t, "kinds")
+	for _, row := range []struct{ kind, shows, refusal string }{
+		{kind: "plain", shows: "0"},
+		{kind: "uid", shows: "2565534"},
+		{kind: "thp-off", shows: "1"},
+		{kind: "semaphore", shows: "1"},
+		{kind: "pipe-size", shows: "1248576"},
+		{kind: "user-timeout", shows: "5000"},
+		{kind: "closed-pair", shows: "-1"},
+		{kind: "unconnected", shows: "10"},
+		{kind: "limits", shows: "239977"},
+		{kind: "duplicate", shows: "33"},
+		{kind: "timerfd", shows: "1701"},
+		{kind: "signals", shows: "42"},
+		{kind: "waits", shows: "0"},
+		{kind: "clock", shows: "1"},
+		{"chroot", "-1", "changed its root"},
+		{"landlock", "-1", "Landlock"},
+		{"mdwe", "1", "of its memory"},
+		{"mseal", "-1", "has the flags"},
+		{"cpu-timer", "900", "ProcessorTimers"},
+		{"socketpair", "1", "is socket:"},
+		{"seccomp", "0", "Seccomp"},
+		{"posix-timer", "0", "POSIX timer"},
+		{"alarm", "0", "RealTimer"},
+		{"inotify", "0", "inotify"},
+		{"child", "0", "has a child"},
+		{"shared-memory", "0", "no path leads to /dev/zero"},
+		{"deleted-file", "0", "no path leads to"},
+		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
+	} {
+		t.Run(row.kind, func(t *testing.T) {
+			k := start(t, program, row.kind)
+			k.beforeRelease = k.compareMemory
+			for moves := 0; ; moves++ {
+				if got := k.ask(); got != row.shows {
+					t.Fatalf("after %d moves it shows %s, and not %s", moves, got, row.shows)
+				}
+				if moves == 2 {
+					break
+				}
+				if row.refusal == "" {
+					k.mustMove()
+				} else {
+					k.mustRefuse(row.refusal)
+				}
+			}
+			k.closeClients()
+			check(k.dial())
+			k.ask()
+		})
+	}
+}
+
+func TestLocksAreTakenOnTheTargetsOwnFile(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "locks")
+	k.ask()
+	check(os.WriteFile(k.dir+"/copy", nil, 0o600))
+	k.prepare = func() error {
+		check(unix.Unshare(unix.CLONE_NEWNS))
+		check(unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+		return unix.Mount(k.dir+"/copy", k.dir+"/locked", "", unix.MS_BIND, "")
+	}
+	k.mustMove()
+	if got := k.ask(); got != "12" {
+		t.Errorf("its locks show as %s", got)
+	}
+}
+
+func TestASlowLaunchDoesNotSetTheClocksBack(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "clock")
+	k.ask()
+	launching := make(chan struct{})
+	k.prepare = func() error {
+		time.Sleep(2 * longestClockWait)
+		close(launching)
+		return nil
+	}
+	k.beforeFreeze = func() { <-launching }
+	k.mustMove()
+	if k.ask() != "1" {
+		t.Error("its clock has gone back, or far forward")
+	}
+}
+
+// A write to a dropped page takes two faults, and between them the page is new and yet marked as unwritten.
+func TestAFreezeBetweenTheFaultsOfAWriteLosesNothing(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "dropper")
+	k.ask()
+	k.beforeFreeze = func() { k.ask() }
+	k.beforeRelease = k.compareMemory
+	for range 8 {
+		k.mustMove()
+	}
+}
+
+func TestAChangeAfterTheRoundsIsRefusedInTheFreeze(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "plain")
+	k.ask()
+	k.beforeFreeze = func() { check(os.WriteFile(procPath(k.pid, "oom_score_adj"), []byte("777"), 0)) }
+	k.mustRefuse("OOMScore")
+	k.ask()
+}
+
+func TestUnreadDataIsCarried(t *testing.T) {
+	k := start(t, compile(t, "churn"), "1")
+	k.ask()
+	var frozen bool
+	k.link = func(to io.Writer) io.Writer {
+		return writerFunc(func(b []byte) (int, error) {
+			if frozen { // The first write of the last round comes before the descriptors are read.
+				frozen = false
+				must(k.clients[0].WriteString("\n"))
+				eventually(t, "the question has arrived", func() bool { return must(unix.IoctlGetInt(descriptorOf(k.clients[0]), unix.SIOCOUTQ)) == 0 })
+			}
+			return to.Write(b)
+		})
+	}
+	k.beforeFreeze = func() { frozen = true }
+	k.mustMove()
+	if got := k.exchange(k.clients[0], ""); got != "2 0" {
+		t.Errorf("the answer is %q", got)
+	}
+}
+
+func TestUnacknowledgedDataNeedsTheCallersGuard(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "flood")
+	k.ask()
+	check(k.dial())
+	k.clients[0].Close()
+	k.clients = k.clients[1:]
+	eventually(t, "the task has filled its client's window", func() bool {
+		return slices.ContainsFunc(must(peek.OfProcess[fileRecord](k.engine.files, k.pid)), func(r fileRecord) bool {
+			return claimsTCP(&r) && uint32(r.Socket.Written-r.Socket.Acked) > 0 && r.Socket.SendWindow == 0
+		})
+	})
+	k.mustRefuse("unacknowledged data")
+	k.source.BeforeRepair = func() error { return nil }
+	k.mustMove()
+	check(k.clients[0].SetDeadline(time.Now().Add(eventTimeout)))
+	got := make([]byte, 8<<20)
+	must(io.ReadFull(k.clients[0], got))
+	for i, b := range got {
+		if b != byte(i%251) {
+			t.Fatalf("byte %d of the stream is %d", i, b)
+		}
+	}
+}
+
+func TestOneEngineMovesManyTasksAtOnce(t *testing.T) {
+	program := compile(t, "churn")
+	for i := range 2 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			k := start(t, program, fmt.Sprint(i))
+			k.beforeRelease = k.compareMemory
+			for range 2 {
+				k.ask()
+				k.mustMove()
+			}
+			k.ask()
+		})
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
+
+func TestChurnLosesNothing(t *testing.T) {
+	seed := rand.Uint32()
+	if given, err := strconv.ParseUint(os.Getenv("SEED"), 10, 32); err == nil {
+		seed = uint32(given)
+	}
+	t.Logf("SEED=%d", seed)
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	k := start(t, compile(t, "churn"), fmt.Sprint(seed))
+	k.beforeRelease = k.compareMemory
+	k.ask()
+	for range 6 {
+		k.abort = random.IntN(4) == 0
+		k.mustMove()
+		k.ask()
+	}
+}
+
+func TestACutStreamLeavesOnlyTheSource(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "waits")
+	k.ask()
+	errCut := errors.New("the link is cut")
+	for writes := 0; ; writes += 1 + writes/8 {
+		left := writes
+		k.link = func(to io.Writer) io.Writer {
+			return writerFunc(func(b []byte) (int, error) {
+				if left--; left < 0 {
+					return 0, errCut
+				}
+				return to.Write(b)
+			})
+		}
+		err := k.move()
+		if got := k.ask(); got != "0" {
+			t.Fatalf("%s waits failed after a cut at write %d", got, writes)
+		}
+		if err == nil {
+			return
+		}
+		if !errors.Is(err, errCut) {
+			t.Fatal(err)
+		}
+	}
+}
+
+type fixedWitness struct{ verdict error }
+
+func (fixedWitness) Describe(int) ([]byte, error) { return []byte("the source"), nil }
+
+func (w fixedWitness) Compare(_ int, description []byte) error {
+	if string(description) != "the source" {
+		return errors.New("the description is lost")
+	}
+	return w.verdict
+}
+
+func TestTheWitnessDecides(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "plain")
+	k.ask()
+	k.source.Witness = fixedWitness{}
+	k.mustRefuse("cannot compare")
+	k.target.Witness = fixedWitness{errors.New("a member differs")}
+	k.mustRefuse("a member differs")
+	k.target.Witness = fixedWitness{}
+	k.mustMove()
+	k.ask()
+}
+
+func TestAnotherVDSOIsRefused(t *testing.T) {
+	own, _, err := readVDSO(os.Getpid())
+	check(err)
+	moved, otherCode, otherLayout := own, own, own
+	moved.Start += pageSize
+	otherCode.Sum[0]++
+	otherLayout.Areas = own.Areas[1:]
+	if own.canStandFor(moved) != nil || own.canStandFor(otherCode) == nil || own.canStandFor(otherLayout) == nil {
+		t.Error("only the address may differ")
+	}
+}
+
+// TestMain also serves as a mover that kills itself, after so many writes in the freeze.
+func TestMain(m *testing.M) {
+	pid, err := strconv.Atoi(os.Getenv("STANDBY_TEST_SOURCE"))
+	if err != nil {
+		check(unix.CloseRange(3, 1<<20, unix.CLOSE_RANGE_CLOEXEC)) // A task must not inherit what the tests have.
+		os.Exit(m.Run())
+	}
+	left := must(strconv.Atoi(os.Getenv("STANDBY_TEST_WRITES")))
+	die := func() { check(unix.Kill(os.Getpid(), unix.SIGKILL)) }
+	var frozen bool
+	source := must(must(Open()).NewSource(pid, writerFunc(func(b []byte) (int, error) {
+		if frozen && left == 0 {
+			die()
+		}
+		left -= int(number(frozen))
+		return len(b), nil
+	}), SourceOptions{}))
+	check(source.Converge(context.Background()))
+	frozen = true
+	check(source.Freeze())
+	die()
+}
+
+func TestAMoverThatIsKilledInTheFreezeLeavesTheSourceRunning(t *testing.T) {
+	k := start(t, compile(t, "churn"), "1")
+	k.ask()
+	writes := rand.IntN(9)
+	mover := exec.Command(os.Args[0])
+	mover.Env = []string{fmt.Sprint("STANDBY_TEST_SOURCE=", k.pid), fmt.Sprint("STANDBY_TEST_WRITES=", writes)}
+	if out, err := mover.CombinedOutput(); err == nil || err.Error() != "signal: killed" {
+		t.Fatalf("the mover that was to die at write %d ended with %v: %s", writes, err, out)
+	}
+	k.ask()
+	k.mustMove()
+	k.ask()
+}
+
+// BenchmarkFreeze reports the time from the stop of the source until the standby has been let go. Both ends share this
+// machine, and the agents' part of a move is not counted.
+func BenchmarkFreeze(b *testing.B) {
+	redis := func(connections int) func(*testing.B) {
+		return func(b *testing.B) {
+			k := start(b, must(exec.LookPath("redis-server")), "--port", "7000", "--save", "", "--logfile", "/dev/null")
+			for range connections - 1 {
+				check(k.dial())
+			}
+			measureFreeze(b, k, func() {
+				k.count++
+				if got := k.exchange(k.clients[connections-1], "INCR n\r\n"); got != fmt.Sprint(":", k.count) {
+					b.Fatalf("the answer to question %d is %q", k.count, got)
+				}
+			})
+		}
+	}
+	b.Run("redis", redis(1))
+	b.Run("redis-1000-connections", redis(1000))
+	b.Run("jvm-200-threads", func(b *testing.B) {
+		k := start(b, must(exec.LookPath("java")), "-Xmx256m", must(os.Getwd())+"/testdata/Counter.java")
+		measureFreeze(b, k, func() { k.ask() })
+	})
+}
+
+func measureFreeze(b *testing.B, k *task, ask func()) {
+	var freezes []float64
+	ask()
+	for b.Loop() {
+		k.mustMove()
+		ask()
+		freezes = append(freezes, float64(k.lastFreeze)/float64(time.Millisecond))
+	}
+	slices.Sort(freezes)
+	b.ReportMetric(freezes[len(freezes)/2], "median-ms")
+	b.ReportMetric(freezes[len(freezes)-1], "worst-ms")
+}
+
+// BenchmarkHardWriter moves a task that writes several times as fast as its link, so only the throttle lets it converge.
+func BenchmarkHardWriter(b *testing.B) {
+	const bytesPerSecond = 250 << 20
+	k := start(b, compile(b, "kinds"), "writer")
+	k.link = func(to io.Writer) io.Writer {
+		return writerFunc(func(data []byte) (int, error) {
+			pause := unix.NsecToTimespec(int64(len(data)) * int64(time.Second) / bytesPerSecond)
+			_ = unix.Nanosleep(&pause, nil) // The runtime's sleeps last a millisecond.
+			return to.Write(data)
+		})
+	}
+	measureFreeze(b, k, func() { k.ask() })
+}

@@ -1,0 +1,185 @@
+//go:build amd64
+
+package standby
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A processRecord is what a process's threads share.
+type processRecord struct {
+	Fixed    processFixed
+	Layout   memoryLayout
+	Limits   [16][2]uint64 `kernel:"signal.rlim"`
+	Handlers [64][4]uint64 `kernel:"sighand.action"`
+
+	Umask       uint64 `kernel:"fs.umask"`
+	MemoryFlags uint64 `kernel:"mm.flags"`
+	Dumpable    uint64 `kernel:"exec_state.dumpable|mm.flags"`
+	SignalFlags uint64 `kernel:"signal.flags"`
+	Pending     uint64 `kernel:"signal.shared_pending.signal"`
+	TableSize   uint64 `kernel:"files.fdt.max_fds"`
+	CloseOnExec uint64 `kernel:"files.fdt.close_on_exec"`
+	// Before Linux 6.13 the timers are in a circular list, whose head points to itself if it is empty.
+	Timer        uint64 `kernel:"signal.posix_timers.first|"`
+	OldTimer     uint64 `kernel:"signal.posix_timers.next|"`
+	OldNextTimer uint64 `kernel:"signal.posix_timers.next.next|"`
+}
+
+// processFixed is what no kind carries, so the standby must have the same from its start.
+type processFixed struct {
+	RealTimer       uint64    `kernel:"signal.real_timer.is_queued|signal.real_timer.state"`
+	RealInterval    uint64    `kernel:"signal.it_real_incr"`
+	ProcessorTimers [4]uint64 `kernel:"signal.it"`
+	Terminal        uint64    `kernel:"signal.tty"`
+	OOMScore        uint64    `kernel:"signal.oom_score_adj"`
+	PinnedPages     uint64    `kernel:"mm.pinned_vm"`
+	AIO             uint64    `kernel:"mm.ioctx_table|"`
+	Membarrier      uint64    `kernel:"mm.membarrier_state|"`
+	FutureAreaFlags uint64    `kernel:"mm.def_flags"`
+	ProtectionKeys  uint64    `kernel:"mm.context.pkey_allocation_map|"`
+	Segments        uint64    `kernel:"mm.context.ldt|"`
+}
+
+// A memoryLayout is in the order of struct prctl_mm_map.
+type memoryLayout struct {
+	StartCode        uint64 `kernel:"mm.start_code"`
+	EndCode          uint64 `kernel:"mm.end_code"`
+	StartData        uint64 `kernel:"mm.start_data"`
+	EndData          uint64 `kernel:"mm.end_data"`
+	StartBreak       uint64 `kernel:"mm.start_brk"`
+	Break            uint64 `kernel:"mm.brk"`
+	StartStack       uint64 `kernel:"mm.start_stack"`
+	StartArguments   uint64 `kernel:"mm.arg_start"`
+	EndArguments     uint64 `kernel:"mm.arg_end"`
+	StartEnvironment uint64 `kernel:"mm.env_start"`
+	EndEnvironment   uint64 `kernel:"mm.env_end"`
+}
+
+const (
+	dumpableBits = 3
+	// These are the bits of /proc/PID/coredump_filter, which every JVM sets.
+	dumpFilterShift, dumpFilterBits = 2, 0x1ff << 2
+	// noHugePages is MMF_DISABLE_THP.
+	noHugePages = 1 << 24
+	// passingMemoryFlags note what the kernel has done with the memory: MMF_VM_MERGEABLE, VM_HUGEPAGE, HAS_UPROBES,
+	// RECALC_UPROBES, MULTIPROCESS and HAS_PINNED.
+	passingMemoryFlags = 1<<16 | 1<<17 | 1<<19 | 1<<20 | 1<<26 | 1<<27
+	// stoppedByJobControl is SIGNAL_STOP_STOPPED.
+	stoppedByJobControl = 1
+)
+
+// A processState is the part of a record that means the same on another host.
+type processState struct {
+	Fixed                       processFixed
+	Layout                      memoryLayout
+	Umask, Dumpable, DumpFilter uint64
+	NoHugePages                 bool
+	// OtherMemoryFlags has those of PR_SET_MDWE, and any that a new kernel adds.
+	OtherMemoryFlags         uint64
+	Program, Root, Directory string
+}
+
+func (r *processRecord) state(pid int) (p processState, err error) {
+	p = processState{
+		Fixed: r.Fixed, Layout: r.Layout, Umask: r.Umask, Dumpable: r.Dumpable & dumpableBits, NoHugePages: r.MemoryFlags&noHugePages != 0,
+		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
+		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | passingMemoryFlags),
+	}
+	if p.Root, err = os.Readlink(procPath(pid, "root")); err != nil {
+		return p, err
+	}
+	if p.Root != "/" {
+		return p, refuse("it has changed its root to %s", p.Root)
+	}
+	if p.Program, err = resolve(pid, procPath(pid, "exe")); err != nil {
+		return p, err
+	}
+	p.Directory, err = resolve(pid, procPath(pid, "cwd"))
+	return p, err
+}
+
+// processKind carries the directory, the umask and the layout of memory, and refuses the settings that nothing carries.
+type processKind struct {
+	// fresh is the standby as it started.
+	fresh *processState
+}
+
+type processMessage struct {
+	State     processState
+	Auxiliary []byte
+}
+
+func (*processKind) send(s *Source) (err error) {
+	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
+		return err
+	}
+	if s.process.Timer != 0 || s.process.OldTimer != s.process.OldNextTimer {
+		return refuse("it has a POSIX timer")
+	}
+	if s.process.SignalFlags&stoppedByJobControl != 0 {
+		return refuse("job control has stopped it")
+	}
+	var m processMessage
+	if m.State, err = s.process.state(s.pid); err != nil {
+		return err
+	}
+	if m.Auxiliary, err = os.ReadFile(procPath(s.pid, "auxv")); err != nil {
+		return err
+	}
+	return s.putNow(m)
+}
+
+func (k *processKind) receive(t *Standby) error {
+	var m processMessage
+	if err := t.get(&m); err != nil {
+		return err
+	}
+	if k.fresh == nil {
+		record, err := readOne[processRecord](t.engine.process, t.pid)
+		if err != nil {
+			return err
+		}
+		fresh, err := record.state(t.pid)
+		if err != nil {
+			return err
+		}
+		k.fresh, t.process = &fresh, fresh
+	}
+	wanted, had := m.State, t.process
+	if name := difference(wanted.Fixed, k.fresh.Fixed); name != "" {
+		return refuse("it has changed its %s", name)
+	}
+	if changed := wanted.OtherMemoryFlags ^ k.fresh.OtherMemoryFlags; changed != 0 {
+		return refuse("it has changed the flags %#x of its memory", changed)
+	}
+	t.process = wanted
+	if wanted.DumpFilter != had.DumpFilter {
+		if err := os.WriteFile(procPath(t.pid, "coredump_filter"), fmt.Appendf(nil, "%#x", wanted.DumpFilter), 0); err != nil {
+			return err
+		}
+	}
+	if wanted.NoHugePages != had.NoHugePages { // This must not wait for the freeze, since it decides how pages are kept.
+		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, number(wanted.NoHugePages))
+	}
+	if t.frozen {
+		const keepProgram = 0xffffffff << 32
+		vector := [2]uint64{t.stub.place(m.Auxiliary), keepProgram | uint64(len(m.Auxiliary))}
+		layout := slices.Concat(bytesOf(&wanted.Layout), bytesOf(&vector))
+		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, t.stub.place(layout), uint64(len(layout)))
+		t.stub.add(unix.SYS_UMASK, wanted.Umask)
+		t.stub.add(unix.SYS_CHDIR, t.stub.place([]byte(wanted.Directory)))
+	}
+	return t.stub.run(t.pid)
+}
+
+func number(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}

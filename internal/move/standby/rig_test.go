@@ -1,0 +1,318 @@
+//go:build amd64
+
+package standby
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/peek"
+	"perch.example/perch/mover/tcprepair"
+)
+
+// eventTimeout only ends a test that has already failed.
+const eventTimeout = time.Minute
+
+var sharedEngine = sync.OnceValues(Open)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func eventually(t testing.TB, what string, happened func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(eventTimeout); !happened(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// A task is process 1 of its own PID, network and time namespaces. Its clients are on its loopback device, and go with it
+// by tcprepair. So every move has a new host, whose clock differs, and no agent is needed.
+type task struct {
+	testing.TB
+	engine  *Engine
+	dir     string
+	pid     int
+	network netns.NsHandle
+	clients []*os.File
+	count   int
+
+	source SourceOptions
+	target TargetOptions
+	// prepare runs on the thread that launches the standby.
+	prepare func() error
+	// link stands between the source and the stream, beforeFreeze follows the rounds, and beforeRelease sees both copies.
+	link          func(io.Writer) io.Writer
+	beforeFreeze  func()
+	beforeRelease func(standby int)
+	abort         bool
+	lastFreeze    time.Duration
+}
+
+func needRoot(t testing.TB) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+}
+
+func compile(t testing.TB, name string) string {
+	needRoot(t)
+	program := filepath.Join(t.TempDir(), name)
+	if out, err := exec.Command("gcc", "-O1", "-w", "-pthread", "-o", program, "testdata/"+name+".c").CombinedOutput(); err != nil {
+		t.Fatalf("gcc: %v\n%s", err, out)
+	}
+	return program
+}
+
+func newNetwork() (network netns.NsHandle) {
+	check(spare.Thread(func() error {
+		network = must(netns.New())
+		return netlink.LinkSetUp(must(netlink.LinkByName("lo")))
+	}))
+	return network
+}
+
+func inNetwork(network netns.NsHandle, f func() error) error {
+	return spare.Thread(func() error {
+		check(netns.Set(network))
+		return f()
+	})
+}
+
+func start(t testing.TB, words ...string) *task {
+	needRoot(t)
+	k := &task{TB: t, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
+	check(os.WriteFile(k.dir+"/locked", nil, 0o600))
+	null, log := must(os.Open("/dev/null")), must(os.Create(k.dir+"/log"))
+	defer null.Close()
+	defer log.Close()
+	check(inNetwork(k.network, func() (err error) {
+		check(Identity{Clocks: Clocks{1000 * time.Hour, 2000 * time.Hour}}.UnshareClocks())
+		k.pid, err = syscall.ForkExec(words[0], words, &syscall.ProcAttr{
+			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID},
+		})
+		return err
+	}))
+	t.Cleanup(func() {
+		check(unix.Kill(k.pid, unix.SIGKILL))
+		reap(k.pid)
+		k.closeClients()
+		k.network.Close()
+		if text := must(os.ReadFile(k.dir + "/log")); t.Failed() {
+			t.Logf("the task wrote: %s", text)
+		}
+	})
+	eventually(t, "the task listens", func() bool { return k.dial() == nil })
+	return k
+}
+
+// reap waits for no stop, which only a tracer's thread may collect.
+func reap(pid int) {
+	for {
+		if err := unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED, nil); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
+func (k *task) closeClients() {
+	for _, c := range k.clients {
+		c.Close()
+	}
+	k.clients = nil
+}
+
+func (k *task) dial() error {
+	return inNetwork(k.network, func() error {
+		fd := must(unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+		if err := unix.Connect(fd, &unix.SockaddrInet6{Addr: [16]byte{15: 1}, Port: 7000}); err != nil {
+			closeDescriptor(fd)
+			return err
+		}
+		check(unix.SetNonblock(fd, true))
+		k.clients = append(k.clients, os.NewFile(uintptr(fd), "client"))
+		return nil
+	})
+}
+
+func descriptorOf(f *os.File) (fd int) {
+	check(must(f.SyscallConn()).Control(func(own uintptr) { fd = int(own) }))
+	return fd
+}
+
+// exchange sends a line, and returns the answer once each end has acknowledged everything.
+func (k *task) exchange(client *os.File, line string) string {
+	k.Helper()
+	check(client.SetDeadline(time.Now().Add(eventTimeout)))
+	must(client.WriteString(line))
+	answer, err := bufio.NewReader(client).ReadString('\n')
+	if err != nil {
+		k.Fatalf("read the task's answer: %v", err)
+	}
+	check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_QUICKACK, 1))
+	eventually(k, "the answer is acknowledged", func() bool {
+		for _, r := range must(peek.OfProcess[fileRecord](k.engine.files, k.pid)) {
+			if claimsTCP(&r) && r.Socket.State == unix.BPF_TCP_ESTABLISHED && r.Socket.Acked != r.Socket.Written {
+				return false
+			}
+		}
+		return true
+	})
+	return strings.TrimSpace(answer)
+}
+
+// ask checks the task's count of questions, and returns the rest of its answer.
+func (k *task) ask() string {
+	k.Helper()
+	k.count++
+	answer := k.exchange(k.clients[0], "\n")
+	rest, ok := strings.CutPrefix(answer, fmt.Sprint(k.count, " "))
+	if !ok {
+		k.Fatalf("the answer to question %d is %q", k.count, answer)
+	}
+	return rest
+}
+
+// socketPair returns a link with buffers, as a real one has.
+func socketPair() (from, to *net.UnixConn) {
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	connect := func(fd int) *net.UnixConn {
+		file := os.NewFile(uintptr(fd), "link")
+		defer file.Close()
+		return must(net.FileConn(file)).(*net.UnixConn)
+	}
+	return connect(ends[0]), connect(ends[1])
+}
+
+func (k *task) launcher(network netns.NsHandle) Launcher {
+	return func(id Identity) (int, error) {
+		check(netns.Set(network))
+		if k.prepare != nil {
+			check(k.prepare())
+		}
+		check(id.UnshareClocks())
+		return syscall.ForkExec(id.Program, []string{id.Program}, &syscall.ProcAttr{
+			Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID},
+		})
+	}
+}
+
+// move returns the failures of both ends, after which the task is where it was.
+func (k *task) move() error {
+	network := newNetwork()
+	defer func() { network.Close() }()
+	from, to := socketPair()
+	var standby *Standby
+	received := make(chan error)
+	k.target.Launch = k.launcher(network)
+	go func() {
+		var err error
+		standby, err = k.engine.Receive(from, k.target)
+		from.Close()
+		received <- err
+	}()
+	var stream io.Writer = to
+	if k.link != nil {
+		stream = k.link(to)
+	}
+	source, err := k.engine.NewSource(k.pid, stream, k.source)
+	if err == nil {
+		defer source.Close()
+		err = source.Converge(k.Context())
+	}
+	if err == nil && k.beforeFreeze != nil {
+		k.beforeFreeze()
+	}
+	began := time.Now()
+	if err == nil {
+		err = source.Freeze()
+	}
+	to.Close()
+	if err := errors.Join(err, <-received); err != nil {
+		return err
+	}
+	k.lastFreeze = time.Since(began)
+	if k.beforeRelease != nil {
+		k.beforeRelease(standby.PID())
+	}
+	if k.abort {
+		return standby.Discard()
+	}
+	k.moveClients(network)
+	check(source.Kill())
+	began = time.Now()
+	check(standby.Release())
+	k.lastFreeze += time.Since(began)
+	source.Close()
+	reap(k.pid)
+	k.pid, k.network, network = standby.PID(), network, k.network
+	return nil
+}
+
+func (k *task) moveClients(network netns.NsHandle) {
+	check(inNetwork(network, func() error {
+		for i, client := range k.clients {
+			socket := must(tcprepair.Dump(descriptorOf(client)))
+			check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_REPAIR, 1))
+			client.Close()
+			k.clients[i] = os.NewFile(uintptr(must(socket.Restore())), "client")
+		}
+		return nil
+	}))
+}
+
+// compareMemory compares every byte that the two stopped copies can read, but for the kernel's fields of rseq areas.
+func (k *task) compareMemory(standby int) {
+	files := [2]*os.File{must(os.Open(procPath(k.pid, "mem"))), must(os.Open(procPath(standby, "mem")))}
+	defer files[0].Close()
+	defer files[1].Close()
+	threads := must(k.engine.listThreads(k.pid))
+	const rseqFields, chunk = 32, 1 << 20
+	contents := [2][]byte{make([]byte, chunk), make([]byte, chunk)}
+	for _, r := range must(peek.OfProcess[areaRecord](k.engine.areas, k.pid)) {
+		if r.isKernels() || r.Flags&vmAccess == 0 && r.OwnPages == 0 {
+			continue
+		}
+		for start := r.Start; start < r.End; start += chunk {
+			var sizes [2]int
+			for i, file := range files {
+				// A read ends early at the end of a mapped file, and must then do so in both.
+				sizes[i], _ = file.ReadAt(contents[i][:min(chunk, r.End-start)], int64(start))
+				for _, th := range threads {
+					if at := th.Rseq.Address - start; at < chunk {
+						clear(contents[i][at : at+rseqFields])
+					}
+				}
+			}
+			if !bytes.Equal(contents[0][:sizes[0]], contents[1][:sizes[1]]) {
+				k.Errorf("the copies differ in the MiB at %#x, in the area %#x", start, r)
+			}
+		}
+	}
+}

@@ -1,0 +1,280 @@
+//go:build amd64
+
+package standby
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/part/precopy"
+)
+
+// format changes whenever the stream does.
+const format = 1
+
+// streamBuffer holds a whole last round of a small process, so that it takes few writes.
+const streamBuffer = 256 << 10
+
+// A preface is what the target needs to start the standby.
+type preface struct {
+	Format int
+	Identity
+	VDSO vdso
+}
+
+// A roundHeader starts each round.
+type roundHeader struct{ Frozen bool }
+
+// SourceOptions are a caller's parts of a move.
+type SourceOptions struct {
+	// Witness describes the frozen process. Only tests may leave it out.
+	Witness Witness
+	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
+	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
+	// leaves that mode on. Without it such a connection is refused.
+	BeforeRepair func() error
+}
+
+// A Source is the running process's end of a move. It is not safe for concurrent use.
+type Source struct {
+	engine  *Engine
+	options SourceOptions
+	pid     int
+	pidfd   int
+	writes  *precopy.Writes
+	kinds   []namedKind
+	stream  *bufio.Writer
+	encoder *gob.Encoder
+
+	// thaw is nil unless a tracer holds the process. It returns once that has let go.
+	thaw func()
+	// stoppedAt is later than any reading that the frozen process has made.
+	stoppedAt Clocks
+
+	// The rest is this round's, and is left by each kind for the later ones.
+	frozen    bool
+	process   processRecord
+	threads   []threadRecord
+	private   []precopy.Private
+	emptied   []precopy.Span
+	pageBytes uint64
+}
+
+// NewSource starts to move a process, and writes the preface. It stops the process for a moment.
+func (e *Engine) NewSource(pid int, to io.Writer, options SourceOptions) (*Source, error) {
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("pidfd_open", err)
+	}
+	s := &Source{engine: e, options: options, pid: pid, pidfd: pidfd, kinds: newKinds(), stream: bufio.NewWriterSize(to, streamBuffer)}
+	s.encoder = gob.NewEncoder(s.stream)
+	if err := s.begin(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Source) begin() (err error) {
+	p := preface{Format: format}
+	if p.VDSO, _, err = readVDSO(s.pid); err != nil {
+		return inKind("vDSO", err)
+	}
+	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
+		return err
+	}
+	state, err := s.process.state(s.pid)
+	if err != nil {
+		return inKind("process", err)
+	}
+	p.Program = state.Program
+	leader, err := readOne[threadRecord](s.engine.threads, s.pid)
+	if err != nil {
+		return err
+	}
+	p.PID = leader.ownID()
+	if s.writes, err = precopy.FollowWrites(s.pid); err != nil {
+		return err
+	}
+	p.ReadAt = time.Now()
+	if p.Clocks, err = readClocks(s.pid); err != nil {
+		return err
+	}
+	return s.putNow(p)
+}
+
+func (s *Source) put(value any) error { return s.encoder.Encode(value) }
+
+// putNow is put for something that the target should start on while the source goes on.
+func (s *Source) putNow(value any) error {
+	if err := s.put(value); err != nil {
+		return err
+	}
+	return s.stream.Flush()
+}
+
+// Round brings the standby up to date while the process runs, and returns the bytes of memory that it sent. After an
+// error the caller must Close.
+func (s *Source) Round() (uint64, error) {
+	if s.frozen {
+		return 0, errAfterFreeze
+	}
+	return s.round()
+}
+
+var errAfterFreeze = errors.New("a move has only one freeze, and no round after it")
+
+func (s *Source) round() (uint64, error) {
+	if err := s.put(roundHeader{s.frozen}); err != nil {
+		return 0, err
+	}
+	if err := eachKind(s.kinds, func(k kind) error { return k.send(s) }); err != nil {
+		return 0, err
+	}
+	return s.pageBytes, s.stream.Flush()
+}
+
+const (
+	// shortRound is a round after which a freeze is worth making, and smallRound one that no throttle could much shorten.
+	shortRound, smallRound = 5 * time.Millisecond, 512 << 10
+	// fewestRounds lets the first rounds' backlog drain from the link, since the target cannot say that it has.
+	fewestRounds, mostRounds   = 4, 100
+	throttleStep, mostThrottle = 15, 95
+)
+
+// Converge makes rounds until the next would be short. It slows a process whose rounds do not shrink, and refuses one
+// for which that does not help. Freeze should follow at once.
+func (s *Source) Converge(ctx context.Context) error {
+	var percent atomic.Int64
+	var throttle sync.WaitGroup
+	throttling, stop := context.WithCancel(ctx)
+	throttle.Go(func() { s.writes.Throttle(throttling, &percent) })
+	defer throttle.Wait()
+	defer stop()
+	var previous uint64
+	for round := 1; round <= mostRounds; round++ {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		began := time.Now()
+		sent, err := s.Round()
+		if err != nil {
+			return err
+		}
+		short := sent <= smallRound || time.Since(began) <= shortRound
+		if short && round >= fewestRounds {
+			return nil
+		}
+		if !short && round > 1 && sent > previous*3/4 {
+			percent.Store(min(percent.Load()+throttleStep, mostThrottle))
+		}
+		previous = sent
+	}
+	return &Refusal{"pages", fmt.Sprintf("it still writes %d KiB a round after %d rounds", previous>>10, mostRounds)}
+}
+
+// Freeze stops the process, and writes the last round. The caller must already hold its packets. If Freeze fails, the
+// process runs again.
+func (s *Source) Freeze() error {
+	if s.frozen {
+		return errAfterFreeze
+	}
+	sent, thaw, ended := make(chan error, 1), make(chan struct{}), make(chan struct{})
+	s.thaw = func() {
+		close(thaw)
+		<-ended
+	}
+	go func() {
+		defer close(ended)
+		_ = spare.Thread(func() error { // Its result goes to sent.
+			frozen, err := trace.Freeze(s.pid)
+			if err != nil {
+				sent <- fmt.Errorf("stop the task: %w", err)
+				return nil
+			}
+			defer frozen.Thaw()
+			sent <- s.lastRound()
+			<-thaw
+			return nil
+		})
+	}()
+	err := <-sent
+	if err != nil {
+		s.letGo()
+	}
+	return err
+}
+
+func (s *Source) lastRound() (err error) {
+	s.frozen = true
+	if s.stoppedAt, err = readClocks(s.pid); err != nil {
+		return err
+	}
+	_, err = s.round()
+	return err
+}
+
+func (s *Source) letGo() {
+	if s.thaw != nil {
+		s.thaw()
+		s.thaw = nil
+	}
+}
+
+// Kill ends the frozen process, which runs no further instruction. Close must follow.
+func (s *Source) Kill() error {
+	if s.thaw == nil {
+		return errors.New("the task is not frozen, so it may have run since its last round")
+	}
+	return os.NewSyscallError("pidfd_send_signal", unix.PidfdSendSignal(s.pidfd, unix.SIGKILL, nil, 0))
+}
+
+// Close ends the move. A process that has not been killed runs on as it was.
+func (s *Source) Close() {
+	s.letGo()
+	if s.writes != nil {
+		s.writes.Close()
+		s.writes = nil
+	}
+	closeDescriptor(s.pidfd)
+	s.pidfd = -1
+}
+
+// borrow calls f with a copy of one of a process's descriptors.
+func borrow(pidfd, fd int, f func(own int) error) error {
+	own, err := unix.PidfdGetfd(pidfd, fd, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_getfd", err)
+	}
+	defer closeDescriptor(own)
+	return f(own)
+}
+
+// resolve returns the path behind one of a process's links in /proc, if that path still leads to the same file.
+func resolve(pid int, link string) (string, error) {
+	path, err := os.Readlink(link)
+	if err != nil {
+		return "", err
+	}
+	open, err := os.Stat(link)
+	if err != nil {
+		return "", err
+	}
+	named, err := os.Stat(procPath(pid, "root%s", path))
+	if err != nil || !os.SameFile(open, named) {
+		return "", refuse("no path leads to %s", path)
+	}
+	return path, nil
+}
