@@ -52,7 +52,7 @@ A Python program under `perch run`, as root, with two threads, timers, locks, pi
 | Listeners and bound UDP sockets have a `sock_reuseport`, though they never had `SO_REUSEPORT` | **Changed in silence.** Another socket with that option may be able to bind the port. |
 | Anonymous areas have `VM_NORESERVE` | **Changed in silence.** They are no longer charged against overcommit. |
 | Keep-alive times, IPv4's TTL and each thread's slice are set to the source's defaults, where they were unset | Changed, mildly: they no longer follow the host. |
-| Each thread keeps a hardware breakpoint's `perf_event` | Left by the restore. It is undeclared, so **a task that CRIU has moved could not use a standby.** |
+| Each thread keeps a hardware breakpoint's `perf_event` | **Fixed.** CRIU now runs with `CRIU_FAULT=130`, and sets none. An aborted dump left one too. CRIU 4.3 has dropped breakpoints as slower, and ignores that number; `freeze.md` found no clear cost either way. A task that 0.6 has moved needs one more move by CRIU. |
 | The time namespace is no longer the parent's | Meant. A standby's will differ too, so the parent's should be left out. |
 | Descriptors 0 to 2 have `O_LARGEFILE`, and 1 and 2 are shared differently | They are the new supervisor's. The engine must make them alike, or pass over them. |
 | Descriptor 0's `f_cred` has a thread keyring, before the move | A declaration is lacking, and **it stops every task under `perch run`.** An opener needs a narrower table than a thread. |

@@ -55,8 +55,12 @@ func Check(ctx context.Context) (warnings []string, err error) {
 
 // environment is CRIU's. Its tar would drop a tmpfs's extended attributes, and the fractions of its times.
 func environment() []string {
-	return append(os.Environ(), "CRIU_CONFIG_FILE="+os.DevNull, "TAR_OPTIONS=--format=posix --xattrs --xattrs-include=*")
+	return append(os.Environ(), "CRIU_CONFIG_FILE="+os.DevNull, noBreakpoints, "TAR_OPTIONS=--format=posix --xattrs --xattrs-include=*")
 }
+
+// noBreakpoints has CRIU 4.2 follow threads by their system calls, as 4.3 always does. Linux would keep a hardware breakpoint
+// in each thread until its exec, and the task could then never use a standby.
+const noBreakpoints = "CRIU_FAULT=130"
 
 func criuCommand(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "criu", append([]string{noSettings}, args...)...)

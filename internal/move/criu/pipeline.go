@@ -61,12 +61,11 @@ type Pipeline struct {
 	loopback bool           // it may be held
 	paths    claim
 
-	pages     []*pagePipes     // of each tree, at the source
-	memory    []*departure     // likewise
-	stages    []*precopy.Stage // of each tree, at the target
-	owed      resumeNote       // at the target
-	source    sourceClock
-	perfEvent *os.File
+	pages  []*pagePipes     // of each tree, at the source
+	memory []*departure     // likewise
+	stages []*precopy.Stage // of each tree, at the target
+	owed   resumeNote       // at the target
+	source sourceClock
 }
 
 // NewPipeline returns the mover of a workload. It owns dir, which is in memory.
@@ -255,7 +254,7 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	}
 	limited.N = math.MaxInt64
 	loadFormats()
-	if p.perfEvent = openPerfEvent(); !t.Cold {
+	if !t.Cold {
 		loadProbes()
 	}
 	ahead := func(c Carrier, from io.Reader) error { return c.ReceiveAhead(ctx, p.trees, from) }
@@ -451,7 +450,6 @@ func (p *Pipeline) releaseLoopback(t mover.Task) error {
 // Tidy frees what the last move held. It is for after Resume, which packets wait for.
 func (p *Pipeline) Tidy() error {
 	p.settings.close()
-	_ = p.perfEvent.Close()
 	p.closePages()
 	err := errors.Join(p.workload.Tidy(), p.dir.clear(), p.paths.keep())
 	for _, c := range p.carriers {

@@ -1,9 +1,7 @@
 package criu
 
 import (
-	"os"
 	"slices"
-	"unsafe"
 
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/cgroup"
 	"golang.org/x/sys/unix"
@@ -12,18 +10,7 @@ import (
 	"perch.example/perch/internal/linux/trace"
 )
 
-// On a quiet machine, two of a restore's calls each wait for a grace period of RCU, which is 10 to 30 ms. This file spares it those.
-
-// openPerfEvent returns one that counts nothing, or nil. CRIU 4.2 sets breakpoints, and only a machine's first event waits.
-func openPerfEvent() *os.File {
-	event := unix.PerfEventAttr{Type: unix.PERF_TYPE_SOFTWARE, Config: unix.PERF_COUNT_SW_DUMMY, Bits: unix.PerfBitDisabled}
-	event.Size = uint32(unsafe.Sizeof(event))
-	fd, err := unix.PerfEventOpen(&event, os.Getpid(), -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
-	if err != nil {
-		return nil
-	}
-	return os.NewFile(uintptr(fd), "event")
-}
+// On a quiet machine, moving a process to a cgroup waits for a grace period of RCU, which is 10 to 30 ms. This file spares a restore that.
 
 // hasFlatCgroups reports whether all of a dumped container is in its own cgroups, with none below them. It then inherits
 // those from CRIU, which need not move it. private says that it also needs unshareCgroups.
