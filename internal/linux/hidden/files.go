@@ -67,6 +67,27 @@ func (f File) Locks() (all []Lock, _ error) {
 // Is reports whether two are the same open file.
 func (f File) Is(other File) bool { return f.address == other.address }
 
+var (
+	fileMode                       = memberOf("file", "f_mode")
+	fileReadAhead, deviceReadAhead = memberOf("file", "f_ra.ra_pages"), memberOf("file", "f_inode.i_sb.s_bdi.ra_pages")
+)
+
+// Advice returns the calls of posix_fadvise that last on a regular file. An overlay keeps them in a file that is not seen.
+func (f File) Advice() (all []int, _ error) {
+	const random, noReuse = 1 << 12, 1 << 23 // FMODE_RANDOM and FMODE_NOREUSE
+	if pages := f.read(f.address, fileReadAhead); pages != 0 && pages == 2*f.read(f.address, deviceReadAhead) {
+		all = append(all, unix.FADV_SEQUENTIAL) // It is first, since it undoes FADV_RANDOM.
+	}
+	mode := f.read(f.address, fileMode)
+	if mode&random != 0 {
+		all = append(all, unix.FADV_RANDOM)
+	}
+	if mode&noReuse != 0 {
+		all = append(all, unix.FADV_NOREUSE)
+	}
+	return all, f.err
+}
+
 var linkCount = memberOf("file", "f_inode.i_nlink")
 
 // Names counts those of its inode.

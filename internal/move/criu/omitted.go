@@ -53,8 +53,8 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
 	o.Code, errs[3] = readFirstCode(tree)
-	o.Open, errs[4] = readOpenFiles(tree)
 	view := o.view
+	o.Open, errs[4] = readOpenFiles(tree, view)
 	o.Inventory, errs[5] = readInventory(tree, view)
 	o.Semaphores, errs[6] = readSemaphores(tree, view)
 	o.Told, errs[7] = readTold(o.sets, view)
@@ -128,7 +128,7 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		}
 	}
 	for _, f := range o.Open {
-		if err := borrow(ids[f.Process], f.FD, f.check); err != nil {
+		if err := borrow(ids[f.Process], f.FD, f.complete); err != nil {
 			return err
 		}
 	}

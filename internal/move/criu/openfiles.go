@@ -22,9 +22,11 @@ type openFile struct {
 	Unlisted *uint64 `json:",omitempty"`
 	// Watched has the paths of each watched file that has several. CRIU keeps any one, and a move may part them.
 	Watched [][][]byte `json:",omitempty"`
+	// Advice is posix_fadvise's, which CRIU drops. It changes only speed, so it is no trait, which release 0.6 would refuse.
+	Advice []int `json:",omitempty"`
 }
 
-func readOpenFiles(tree Tree) (all []openFile, err error) {
+func readOpenFiles(tree Tree, view *hiddenView) (all []openFile, err error) {
 	err = eachDescriptor(tree, func(d descriptor) (err error) {
 		f := openFile{Process: d.process.ownID, FD: d.number}
 		if isWatch(d.name) && !tree.Container {
@@ -34,8 +36,10 @@ func readOpenFiles(tree Tree) (all []openFile, err error) {
 				return tree.brake.note(brakeNote{PID: d.pid, Places: []usedPlace{{d.number, place}}})
 			}
 			err = d.borrow(func(fd int) error { return errors.Join(checkNoNotify(fd), f.readUnlisted(fd, moving)) })
+		} else if strings.HasPrefix(d.name, "/") {
+			f.Advice, err = view.of(d.pid).File(d.number).Advice()
 		}
-		if f.Unlisted != nil || f.Watched != nil {
+		if f.Unlisted != nil || f.Watched != nil || f.Advice != nil {
 			all = append(all, f)
 		}
 		return err
@@ -99,8 +103,13 @@ func (f *openFile) readWatched(d descriptor) error {
 	return errors.Join(err, unread)
 }
 
-// check looks at the restored descriptor.
-func (f openFile) check(fd int) error {
+// complete advises the restored descriptor, and checks it.
+func (f openFile) complete(fd int) error {
+	for _, advice := range f.Advice {
+		if err := unix.Fadvise(fd, 0, 0, advice); err != nil {
+			return os.NewSyscallError("fadvise", err)
+		}
+	}
 	var here openFile
 	if f.Unlisted != nil {
 		if err := here.readUnlisted(fd, func(int64) error { return nil }); err != nil {

@@ -89,7 +89,10 @@ func mapAgain(g trace.Guest, pid int, m precopy.Mapping, path string, prepare fu
 }
 
 func mapOver(g trace.Guest, m precopy.Mapping, fd uint64) error {
-	flags := uint64(unix.MAP_SHARED | unix.MAP_FIXED)
+	flags := uint64(unix.MAP_PRIVATE | unix.MAP_FIXED)
+	if m.Shared {
+		flags = unix.MAP_SHARED | unix.MAP_FIXED
+	}
 	if m.InMemory() {
 		flags |= unix.MAP_LOCKED
 		if _, err := g.Call(unix.SYS_MUNLOCK, m.Start, m.Size()); err != nil { // or both would count against its limit

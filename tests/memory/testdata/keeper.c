@@ -249,6 +249,58 @@ static int open_flock(void) { return flocked(0); }
 
 static int closed_flock(void) { return flocked(1); }
 
+// The mapping shares the descriptor's open file, and so keeps its lock when that is closed after the move.
+static int lock_outlasts_close(int sharing, int whole) {
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR);
+	struct flock range = bytes(F_WRLCK, 0);
+	char *at = mmap(0, 4096, RW, sharing, fd, 0);
+	if (whole ? flock(fd, LOCK_EX) : fcntl(fd, F_OFD_SETLK, &range)) abort();
+	await_move();
+	if (close(fd) || !(whole ? flock(other, LOCK_SH | LOCK_NB) : holder(other, range))) return 0;
+	*at = 7;
+	char byte;
+	if (read(other, &byte, 1) != 1 || (byte == 7) != (sharing == MAP_SHARED) || munmap(at, 4096)) return 0;
+	return whole ? !flock(other, LOCK_EX | LOCK_NB) : !holder(other, range);
+}
+
+static int flock_outlasts_close(void) { return lock_outlasts_close(MAP_SHARED, 1); }
+
+static int range_outlasts_close(void) { return lock_outlasts_close(MAP_SHARED, 0); }
+
+static int private_flock(void) { return lock_outlasts_close(MAP_PRIVATE, 1); }
+
+static int childs_mapping_keeps_flock(void) {
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR), ready[2];
+	if (flock(fd, LOCK_EX) || pipe(ready)) abort();
+	if (!fork()) mmap(0, 4096, RW, MAP_SHARED, fd, 0), close(fd), close(ready[1]), rest();
+	if (close(ready[1]) || read(ready[0], &(char){0}, 1)) abort();
+	await_move();
+	return !close(fd) && flock(other, LOCK_SH | LOCK_NB);
+}
+
+static int written_private_flock(void) {
+	int fd = new_file();
+	*(volatile char *)mmap(0, 4096, RW, MAP_PRIVATE, fd, 0) = 1;
+	return stays(!flock(fd, LOCK_EX));
+}
+
+// reads_ahead reports whether reading the first byte of an uncached file brings in its second page.
+static int reads_ahead(int fd) {
+	unsigned char cached[2];
+	char *at = mmap(0, 8192, PROT_READ, MAP_SHARED, fd, 0);
+	if (posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) || pread(fd, &(char){0}, 1, 0) != 1) abort();
+	if (mincore(at, 8192, cached) || munmap(at, 8192)) abort();
+	return cached[1] & 1;
+}
+
+static int random_reads(void) {
+	static char path[4096], data[1 << 16];
+	if (readlink("/proc/self/exe", path, sizeof path - 8) < 0) abort();
+	int fd = open(strcat(path, ".data"), O_RDWR | O_CREAT, 0600);
+	if (write(fd, data, sizeof data) < 0 || fsync(fd) || posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM)) abort();
+	return stays(!reads_ahead(fd)) && !reads_ahead(fd);
+}
+
 static int advised_flock(void) {
 	static char maps[1 << 16];
 	int fd = new_file();
@@ -852,6 +904,12 @@ int main(int count, char **words) {
 	HABIT(connection);
 	HABIT(open_flock);
 	HABIT(closed_flock);
+	HABIT(flock_outlasts_close);
+	HABIT(range_outlasts_close);
+	HABIT(private_flock);
+	HABIT(childs_mapping_keeps_flock);
+	HABIT(written_private_flock);
+	HABIT(random_reads);
 	HABIT(overruns);
 	HABIT(threads_timer);
 	HABIT(narrowed);

@@ -64,6 +64,8 @@ type Mapping struct {
 	Offset          uint64
 	// Lockable is the kernel's address of its open file, if that one's inode has ever been locked.
 	Lockable uint64
+	// HasOwnPages says that a private one may have pages that are no longer its file's.
+	HasOwnPages bool
 
 	flags areaFlags
 }
@@ -111,6 +113,7 @@ func Mappings(pid int, memory uint64) (all []Mapping, err error) {
 		if m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page; a.locks != 0 {
 			m.Lockable = a.file
 		}
+		m.HasOwnPages = a.anonVMA != 0
 		all = append(all, m)
 	}
 	return all, err
