@@ -105,6 +105,9 @@ func raisedBarriers(trees []Tree) (map[string]bool, error) {
 		return raised, nil
 	}
 	for _, tree := range trees {
+		if tree.Root == 0 { // A target has no process until its restore.
+			continue
+		}
 		err := eachHidden(tree, func(t, _ hidden.Thread, _ status) error {
 			for _, b := range barriers {
 				value, err := b.raisedBy(t)
