@@ -178,13 +178,13 @@ func (k *areaKind) receive(t *Standby) error {
 			mapArea(t.stub, c.area)
 		}
 	}
-	if err := t.stub.run(t.pid); err != nil {
+	if err := t.stub.run(t.founder); err != nil {
 		return err
 	}
 	return joinAreas(t)
 }
 
-// mapArea relies on the standby having no descriptors, which it gets only after the last round's areas.
+// mapArea relies on the standby having only its standard streams. It gets the rest after the last round's areas.
 func mapArea(s *stub, a area) {
 	flags := uint64(unix.MAP_FIXED | unix.MAP_PRIVATE)
 	if a.Flags&vmShared != 0 {
@@ -199,9 +199,9 @@ func mapArea(s *stub, a area) {
 	if a.File.Path == "" {
 		s.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags|unix.MAP_ANONYMOUS, math.MaxUint64)
 	} else {
-		s.expect(0, unix.SYS_OPEN, s.place([]byte(a.File.Path)), number(a.Flags&vmSharedWrites != 0)*unix.O_RDWR)
-		s.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, 0, a.Base+a.Start)
-		s.add(unix.SYS_CLOSE, 0)
+		s.expect(streamCount, unix.SYS_OPEN, s.place([]byte(a.File.Path)), number(a.Flags&vmSharedWrites != 0)*unix.O_RDWR)
+		s.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, streamCount, a.Base+a.Start)
+		s.add(unix.SYS_CLOSE, streamCount)
 	}
 	for flag, advice := range adviceByFlag {
 		if a.Flags&flag != 0 {

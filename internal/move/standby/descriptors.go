@@ -29,6 +29,8 @@ type fileRecord struct {
 	// Name is the start of the name of an anonymous file, such as "[eventfd]".
 	Name [2]uint64 `kernel:"f_path.dentry.d_name.name>list_head:next"`
 
+	Opener opener
+
 	EventFlags uint64 `kernel:"private_data>eventfd_ctx:flags"`
 	TimerClock uint64 `kernel:"private_data>timerfd_ctx:clockid"`
 	Pipe       pipeRecord
@@ -67,6 +69,7 @@ var fileTypes = []struct {
 }
 
 func init() {
+	gob.RegisterName("standby given", new(givenStream))
 	for _, t := range fileTypes {
 		gob.RegisterName("standby "+t.name, t.empty())
 	}
@@ -79,7 +82,8 @@ type descriptor struct {
 	CloseOnExec  bool
 	File         openFile
 	// Owner is the user and group of a socket or a pipe, which would otherwise be root's. Firewalls match a socket's.
-	Owner [2]uint64
+	Owner  [2]uint64
+	Opener opener
 }
 
 // descriptorKind carries descriptors. The rounds only check their types and make room for them. They are made in the
@@ -104,7 +108,7 @@ func (*descriptorKind) send(s *Source) error {
 	}
 	for i := range records {
 		r := &records[i]
-		file := claim(r)
+		file := s.claim(r)
 		if file == nil || r.Flags&unix.O_ASYNC != 0 {
 			name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // The name is only for people.
 			return refuse("descriptor %d is %s, of a type or with a setting that is not carried", r.FD, name)
@@ -112,7 +116,7 @@ func (*descriptorKind) send(s *Source) error {
 		if !s.frozen {
 			continue
 		}
-		d := descriptor{FD: r.fd(), Flags: r.Flags, CloseOnExec: closeOnExec[r.FD/64]>>(r.FD%64)&1 != 0}
+		d := descriptor{FD: r.fd(), Flags: r.Flags, Opener: r.Opener, CloseOnExec: closeOnExec[r.FD/64]>>(r.FD%64)&1 != 0}
 		original, isDuplicate := originals[r.Address]
 		if isDuplicate {
 			d.Original = original
@@ -121,21 +125,24 @@ func (*descriptorKind) send(s *Source) error {
 				return err
 			}
 			originals[r.Address], d.File = d.FD, file
-			if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC {
+			if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC && !s.isGiven(r) {
 				d.Owner = [2]uint64{r.User, r.Group}
 			}
 		}
 		m.Descriptors = append(m.Descriptors, d)
 	}
 	if s.frozen {
-		if err := checkPipes(records); err != nil {
+		if err := checkPipes(s, records); err != nil {
 			return err
 		}
 	}
 	return s.putNow(m)
 }
 
-func claim(r *fileRecord) openFile {
+func (s *Source) claim(r *fileRecord) openFile {
+	if s.isGiven(r) {
+		return new(givenStream)
+	}
 	for _, t := range fileTypes {
 		if t.claims(r) {
 			return t.empty()
@@ -177,11 +184,22 @@ func (k *descriptorKind) receive(t *Standby) error {
 	if err := k.growTable(t, m.TableSize); err != nil {
 		return err
 	}
-	table := descriptorTable{stub: t.stub, pipes: map[uint64]int{}}
+	table := descriptorTable{stub: t.stub, end: streamCount, pipes: map[uint64]int{}}
+	caller := t.pid
 	for i := range m.Descriptors {
-		table.add(&m.Descriptors[i])
+		d := &m.Descriptors[i]
+		if next := t.threadLike(d.Opener); next != caller {
+			if err := t.stub.run(caller); err != nil {
+				return err
+			}
+			caller = next
+		}
+		table.add(d)
 	}
-	if err := t.stub.run(t.pid); err != nil {
+	if t.frozen {
+		closeLackingStreams(t.stub, m.Descriptors)
+	}
+	if err := t.stub.run(caller); err != nil {
 		return err
 	}
 	// A listener cannot bind a port that a connection has, so connections are last.
@@ -205,19 +223,16 @@ func (k *descriptorKind) growTable(t *Standby, size uint64) error {
 		return nil
 	}
 	k.tableSize = size
-	var limit unix.Rlimit
-	if err := unix.Prlimit(t.pid, unix.RLIMIT_NOFILE, nil, &limit); err != nil {
-		return os.NewSyscallError("prlimit", err)
-	}
-	t.stub.add(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.stub.placeWords(limit.Max, limit.Max))
-	t.stub.expect(0, unix.SYS_EVENTFD2, 0, 0)
-	t.stub.add(unix.SYS_DUP3, 0, min(size, limit.Max)-1, 0)
-	t.stub.add(unix.SYS_CLOSE_RANGE, 0, size, 0)
+	limit := &t.limits[unix.RLIMIT_NOFILE]
+	limit[0] = limit[1]
+	t.stub.add(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.stub.place(bytesOf(limit)))
+	t.stub.add(unix.SYS_DUP3, 0, min(size, limit[1])-1, 0)
+	t.stub.add(unix.SYS_CLOSE, min(size, limit[1])-1)
 	return t.stub.run(t.pid)
 }
 
 // A descriptorTable foresees the standby's descriptors, so that one list of calls can make them all. It takes them in
-// rising order.
+// rising order. The standard streams are open until they are replaced.
 type descriptorTable struct {
 	stub *stub
 	// free has the gaps below end, in order.
@@ -270,5 +285,5 @@ func (table *descriptorTable) add(d *descriptor) {
 	for ; table.end < d.FD; table.end++ {
 		table.free = append(table.free, table.end)
 	}
-	table.end++
+	table.end = max(table.end, d.FD+1)
 }

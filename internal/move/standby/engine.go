@@ -25,6 +25,8 @@ type Engine struct {
 	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
 	landlockWord int
 	restarts     map[uint64]string
+	// processors are those that the mover may use.
+	processors []uint64
 }
 
 // Open fails on a host that cannot use standbys.
@@ -61,7 +63,7 @@ func (e *Engine) load() (err error) {
 	return spare.Thread(e.calibrate)
 }
 
-// calibrate finds the caller's level, and Landlock's word. The kernel chooses that as it starts, so this thread enters a
+// calibrate finds the caller's level and processors, and Landlock's word. The kernel chooses that as it starts, so this thread enters a
 // domain and sees which word changes.
 func (e *Engine) calibrate() error {
 	before, err := readOne[threadRecord](e.threads, unix.Gettid())
@@ -69,6 +71,9 @@ func (e *Engine) calibrate() error {
 		return err
 	}
 	e.level, e.landlockWord = before.Level, -1
+	if e.processors, err = widestAffinity(); err != nil {
+		return err
+	}
 	rules := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK}
 	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), unsafe.Sizeof(rules), 0)
 	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP {

@@ -28,7 +28,7 @@ func claimsPipe(r *fileRecord) bool {
 }
 
 // checkPipes refuses a pipe that has an open file which the process lacks.
-func checkPipes(records []fileRecord) error {
+func checkPipes(s *Source, records []fileRecord) error {
 	files := map[uint64]map[uint64]bool{}
 	for i := range records {
 		if r := &records[i]; claimsPipe(r) {
@@ -38,8 +38,13 @@ func checkPipes(records []fileRecord) error {
 			files[r.Inode][r.Address] = true
 		}
 	}
+	given := map[uint64]bool{}
 	for i := range records {
-		if r := &records[i]; claimsPipe(r) && uint64(len(files[r.Inode])) != r.Pipe.Files {
+		r := &records[i]
+		if s.isGiven(r) {
+			given[r.Address] = true
+		}
+		if claimsPipe(r) && !given[r.Address] && uint64(len(files[r.Inode])) != r.Pipe.Files {
 			return refuse("descriptor %d is a pipe with an end in another process", r.FD)
 		}
 	}

@@ -28,10 +28,10 @@ func newKinds() []namedKind {
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
 		{"areas", new(areaKind)},
 		{"pages", new(pageKind)},
-		{"threads", new(threadKind)}, // They are cloned from the first thread, which still has its privileges.
+		{"threads", new(threadKind)}, // The first gives up its privileges here.
 		{"descriptors", new(descriptorKind)},
-		{"limits", new(limitKind)},           // They follow descriptors, which may lie above a limit that was lowered.
-		{"first thread", new(leaderKind)},    // It gives up its privileges here.
+		{"limits", new(limitKind)}, // They follow descriptors, which may lie above a limit that was lowered.
+		{"first thread", new(leaderKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"registers", new(registerKind)},     // This takes the stub away, so no later kind can make calls.
 		{"clocks", new(clockKind)},

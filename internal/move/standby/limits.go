@@ -7,23 +7,27 @@ import "golang.org/x/sys/unix"
 // limitKind carries the limits on resources. It sets them only in the freeze, since a hard one cannot be raised again.
 type limitKind struct{}
 
-func (limitKind) send(s *Source) error {
-	if !s.frozen {
-		return nil
-	}
-	return s.put(s.process.Limits)
-}
+func (limitKind) send(s *Source) error { return s.put(&s.process.Limits) }
 
+// receive has the standby set its own, since another user's process needs CAP_SYS_RESOURCE for that. Only a hard limit
+// that must rise is set from outside, and in the first round, so that a mover without that capability refuses early.
 func (limitKind) receive(t *Standby) error {
-	if !t.frozen {
-		return nil
-	}
 	var limits [16][2]uint64
 	if err := t.get(&limits); err != nil {
 		return err
 	}
-	for resource := range limits {
-		t.stub.add(unix.SYS_SETRLIMIT, uint64(resource), t.stub.place(bytesOf(&limits[resource])))
+	const soft, hard = 0, 1
+	for resource, wanted := range limits {
+		has := &t.limits[resource]
+		if wanted[hard] > has[hard] {
+			if err := unix.Prlimit(t.pid, resource, &unix.Rlimit{Cur: has[soft], Max: wanted[hard]}, nil); err != nil {
+				return refuse("the hard limit on resource %d cannot be raised from %d to %d: %v", resource, has[hard], wanted[hard], err)
+			}
+			has[hard] = wanted[hard]
+		}
+		if t.frozen && wanted != *has {
+			t.stub.add(unix.SYS_SETRLIMIT, uint64(resource), t.stub.place(bytesOf(&wanted)))
+		}
 	}
 	return t.stub.run(t.pid)
 }

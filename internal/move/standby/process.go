@@ -148,7 +148,7 @@ func (k *processKind) receive(t *Standby) error {
 		if err != nil {
 			return err
 		}
-		k.fresh, t.process = &fresh, fresh
+		k.fresh, t.process, t.limits = &fresh, fresh, record.Limits
 	}
 	wanted, had := m.State, t.process
 	if name := difference(wanted.Fixed, k.fresh.Fixed); name != "" {
@@ -174,7 +174,7 @@ func (k *processKind) receive(t *Standby) error {
 		t.stub.add(unix.SYS_UMASK, wanted.Umask)
 		t.stub.add(unix.SYS_CHDIR, t.stub.place([]byte(wanted.Directory)))
 	}
-	return t.stub.run(t.pid)
+	return t.stub.run(t.founder)
 }
 
 func number(b bool) uint64 {

@@ -65,6 +65,8 @@ type task struct {
 
 	source SourceOptions
 	target TargetOptions
+	// runtime stands for a container's. It runs on the thread that starts each copy, and may change how that is done.
+	runtime func(*syscall.ProcAttr)
 	// prepare runs on the thread that launches the standby.
 	prepare func() error
 	// link stands between the source and the stream, beforeFreeze follows the rounds, and beforeRelease sees both copies.
@@ -106,17 +108,23 @@ func inNetwork(network netns.NsHandle, f func() error) error {
 }
 
 func start(t testing.TB, words ...string) *task {
+	return startUnder(t, func(*syscall.ProcAttr) {}, words...)
+}
+
+func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) *task {
 	needRoot(t)
-	k := &task{TB: t, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
+	k := &task{TB: t, runtime: runtime, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
 	check(os.WriteFile(k.dir+"/locked", nil, 0o600))
 	null, log := must(os.Open("/dev/null")), must(os.Create(k.dir+"/log"))
 	defer null.Close()
 	defer log.Close()
 	check(inNetwork(k.network, func() (err error) {
 		check(Identity{Clocks: Clocks{1000 * time.Hour, 2000 * time.Hour}}.UnshareClocks())
-		k.pid, err = syscall.ForkExec(words[0], words, &syscall.ProcAttr{
+		how := &syscall.ProcAttr{
 			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID},
-		})
+		}
+		runtime(how)
+		k.pid, err = syscall.ForkExec(words[0], words, how)
 		return err
 	}))
 	t.Cleanup(func() {
@@ -217,9 +225,9 @@ func (k *task) launcher(network netns.NsHandle) Launcher {
 			check(k.prepare())
 		}
 		check(id.UnshareClocks())
-		return syscall.ForkExec(id.Program, []string{id.Program}, &syscall.ProcAttr{
-			Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID},
-		})
+		how := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID}}
+		k.runtime(how)
+		return syscall.ForkExec(id.Program, []string{id.Program}, how)
 	}
 }
 

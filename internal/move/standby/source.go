@@ -39,6 +39,9 @@ type roundHeader struct{ Frozen bool }
 
 // SourceOptions are a caller's parts of a move.
 type SourceOptions struct {
+	// Streams has what /proc calls the standard input, output and error that the task was started with, such as "pipe:[7]".
+	// For each that it still has, the standby keeps its launcher's. One without a name is carried like any other file.
+	Streams [streamCount]string
 	// Witness describes the frozen process. Only tests may leave it out.
 	Witness Witness
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data

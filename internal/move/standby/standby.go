@@ -26,7 +26,7 @@ type Identity struct {
 	ReadAt time.Time
 }
 
-// A Launcher starts a program in the task's new namespaces, with the privilege to choose its threads' ids. It returns the
+// A Launcher starts a program in the task's new namespaces, with the credentials that the task was started with. It returns the
 // caller's id for the process, which the calling thread must trace, and whose stop at its exec has yet to be collected.
 // That thread serves only this standby, so its namespaces may be changed.
 type Launcher func(Identity) (pid int, err error)
@@ -50,6 +50,13 @@ type Standby struct {
 	decoder *gob.Decoder
 	// tids has the caller's id for each thread, by the thread's own.
 	tids map[int]int
+	// fresh is the first thread as it was launched, and credentials are those that it has now.
+	fresh       thread
+	credentials credentials
+	// founder is a thread that still has the first credentials, and founderID its own id unless it is the first thread.
+	founder, founderID int
+	// limits are those on resources that the standby has now.
+	limits [16][2]uint64
 	// connections are the descriptors that would tell their peers of a close.
 	connections []int
 	// decision takes whether to release it, and outcome gives the result.
@@ -126,13 +133,13 @@ func (t *Standby) build() error {
 	return nil
 }
 
-// start launches the program, and leaves it nothing but its vDSO and the stub.
+// start launches the program, and leaves it nothing but its vDSO, its standard streams and the stub.
 func (t *Standby) start(p preface) (err error) {
 	pid, err := t.options.Launch(p.Identity)
 	if err != nil {
 		return err
 	}
-	t.pid, t.ownPID, t.tids = pid, p.PID, map[int]int{p.PID: pid}
+	t.pid, t.founder, t.ownPID, t.tids = pid, pid, p.PID, map[int]int{p.PID: pid}
 	if err := awaitStop(pid, unix.SIGTRAP); err != nil {
 		return err
 	}
@@ -159,7 +166,7 @@ func (t *Standby) start(p preface) (err error) {
 	t.stub.add(unix.SYS_MUNMAP, 0, reserved.Start)
 	t.stub.add(unix.SYS_MUNMAP, reserved.End, highestAddress-reserved.End)
 	own.move(t.stub, p.VDSO.Start)
-	t.stub.add(unix.SYS_CLOSE_RANGE, 0, 1<<31, 0)
+	fillStreams(t.stub)
 	return t.stub.run(pid)
 }
 

@@ -4,7 +4,6 @@ package standby
 
 import (
 	"errors"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -15,17 +14,18 @@ import (
 type threadRecord struct {
 	Settings    threadSettings
 	Fixed       threadFixed
+	Priorities  priorities
+	Affinity    affinityRecord
 	Credentials credentialRecord
 	Rseq        rseq
 	Shared      threadShared
 
 	Level uint64 `kernel:"thread_pid.level"`
 	// IDs has an id and its namespace for each level.
-	IDs         [mostLevels][2]uint64 `kernel:"thread_pid.numbers"`
-	Flags       uint64                `kernel:"flags"`
-	Pending     uint64                `kernel:"pending.signal"`
-	Restart     uint64                `kernel:"restart_block.fn"`
-	HasAffinity uint64                `kernel:"user_cpus_ptr"`
+	IDs     [mostLevels][2]uint64 `kernel:"thread_pid.numbers"`
+	Flags   uint64                `kernel:"flags"`
+	Pending uint64                `kernel:"pending.signal"`
+	Restart uint64                `kernel:"restart_block.fn"`
 	// Security is the start of the security modules' data. The cast is to any structure's first member.
 	Security [8]uint64 `kernel:"cred.security>list_head:next"`
 	// The list of children is circular, so these are equal only if it is empty.
@@ -44,25 +44,22 @@ type threadSettings struct {
 	TIDAddress    uint64    `kernel:"clear_child_tid"`
 	RobustList    uint64    `kernel:"robust_list|futex.robust_list"`
 	TimerSlack    uint64    `kernel:"timer_slack_ns"`
-	Priority      uint64    `kernel:"static_prio"`
+	Personality   uint64    `kernel:"personality"`
+	// PrivilegeFlags has no_new_privs, and the barriers to speculation. Only the first is carried.
+	PrivilegeFlags uint64 `kernel:"atomic_flags"`
 }
 
 // threadFixed is what no kind carries, so the standby must have the same from its start.
 type threadFixed struct {
-	SchedulingPolicy    uint64 `kernel:"policy"`
-	Personality         uint64 `kernel:"personality"`
-	PrivilegeFlags      uint64 `kernel:"atomic_flags"`
-	SeccompMode         uint64 `kernel:"seccomp.mode"`
-	SeccompFilters      uint64 `kernel:"seccomp.filter_count"`
-	ParentDeathSignal   uint64 `kernel:"pdeath_signal"`
-	MemoryPolicy        uint64 `kernel:"mempolicy|"`
-	Ring                uint64 `kernel:"io_uring|"`
-	CallDispatch        uint64 `kernel:"syscall_dispatch.selector|"`
-	ThreadKeyring       uint64 `kernel:"cred.thread_keyring|"`
-	ProcessKeyring      uint64 `kernel:"cred.process_keyring|"`
-	UserNamespaceLevel  uint64 `kernel:"cred.user_ns.level"`
-	BoundingSet         uint64 `kernel:"cred.cap_bset"`
-	AmbientCapabilities uint64 `kernel:"cred.cap_ambient"`
+	SeccompMode        uint64 `kernel:"seccomp.mode"`
+	SeccompFilters     uint64 `kernel:"seccomp.filter_count"`
+	ParentDeathSignal  uint64 `kernel:"pdeath_signal"`
+	MemoryPolicy       uint64 `kernel:"mempolicy|"`
+	Ring               uint64 `kernel:"io_uring|"`
+	CallDispatch       uint64 `kernel:"syscall_dispatch.selector|"`
+	ThreadKeyring      uint64 `kernel:"cred.thread_keyring|"`
+	ProcessKeyring     uint64 `kernel:"cred.process_keyring|"`
+	UserNamespaceLevel uint64 `kernel:"cred.user_ns.level"`
 }
 
 // threadShared is the kernel's addresses of what every thread must share with the first.
@@ -74,8 +71,8 @@ type threadShared struct {
 
 const (
 	robustListSize = 24
-	// normalPriority is the kernel's priority for a niceness of zero.
-	normalPriority = 120
+	// noNewPrivileges is PFA_NO_NEW_PRIVS.
+	noNewPrivileges = 1
 	// exiting is PF_EXITING.
 	exiting = 4
 )
@@ -88,6 +85,7 @@ type thread struct {
 	ID          int
 	Settings    threadSettings
 	Fixed       threadFixed
+	Priorities  priorities
 	Credentials credentials
 	// Affinity is empty unless the thread has chosen its processors. It has the bytes of a set.
 	Affinity string
@@ -100,29 +98,22 @@ func (e *Engine) listThreads(pid int) ([]threadRecord, error) {
 }
 
 func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
-	t = thread{ID: r.ownID(), Settings: r.Settings, Fixed: r.Fixed}
+	t = thread{ID: r.ownID(), Settings: r.Settings, Fixed: r.Fixed, Priorities: r.Priorities, Affinity: r.Affinity.chosen(e.processors)}
 	name := bytesOf(&t.Settings.Name)
 	clear(name[len(unix.ByteSliceToString(name)):])
 	if t.Settings.AltStackSize == 0 {
 		t.Settings.AltStackFlags = 0 // A thread that never had such a stack may or may not have SS_DISABLE.
 	}
-	if t.Credentials, err = r.Credentials.credentials(); err != nil {
-		return t, err
-	}
-	if r.HasAffinity != 0 {
-		var set unix.CPUSet
-		err = unix.SchedGetaffinity(r.idAt(e.level), &set)
-		t.Affinity = string(bytesOf(&set))
-	}
-	return t, os.NewSyscallError("sched_getaffinity", err)
+	t.Credentials, err = r.Credentials.credentials()
+	return t, err
 }
 
-// threadKind carries every thread but the first. One whose settings change is made again.
-type threadKind struct {
-	made map[int]thread
-	// fresh is what the standby's first thread started with.
-	fresh *threadFixed
-}
+// threadKind carries every thread but the first, and the first one's credentials. A thread whose settings change is made
+// again.
+//
+// If the source has given up privileges, the first thread does so at once, so that it opens files as the source did.
+// Another thread then stays as the founder until the freeze, for whatever the source did before that.
+type threadKind struct{ made map[int]thread }
 
 func (*threadKind) send(s *Source) (err error) {
 	if s.threads, err = s.engine.listThreads(s.pid); err != nil {
@@ -177,18 +168,27 @@ func (k *threadKind) receive(t *Standby) error {
 	if len(t.threads) == 0 || t.threads[0].ID != t.ownPID {
 		return errors.New("the first thread is not first in the stream")
 	}
-	if k.fresh == nil {
-		first, err := readOne[threadRecord](t.engine.threads, t.pid)
+	if k.made == nil {
+		record, err := readOne[threadRecord](t.engine.threads, t.pid)
 		if err != nil {
 			return err
 		}
-		k.fresh = &first.Fixed
+		if t.fresh, err = t.engine.describeThread(&record); err != nil {
+			return err
+		}
+		t.credentials = t.fresh.Credentials
+	}
+	if err := changeCredentials(t); err != nil {
+		return err
 	}
 	wanted := make(map[int]thread, len(t.threads))
 	var added []thread
 	for i, th := range t.threads {
-		if name := difference(th.Fixed, *k.fresh); name != "" {
+		if name := difference(th.Fixed, t.fresh.Fixed); name != "" {
 			return refuse("thread %d has changed its %s", th.ID, name)
+		}
+		if (th.Settings.PrivilegeFlags^t.fresh.Settings.PrivilegeFlags)&^noNewPrivileges != 0 {
+			return refuse("thread %d has changed its barriers to speculation", th.ID)
 		}
 		if i == 0 {
 			continue
@@ -211,34 +211,61 @@ func (k *threadKind) receive(t *Standby) error {
 	return startThreads(t, added)
 }
 
+// changeCredentials gives the standby's first thread those of the source's.
+func changeCredentials(t *Standby) error {
+	wanted := t.threads[0].Credentials
+	if wanted == t.credentials {
+		return nil
+	}
+	if t.founder == t.pid {
+		id := spareID(t.threads)
+		if err := cloneThreads(t, t.pid, &t.credentials, []int{id}); err != nil {
+			return err
+		}
+		t.founder, t.founderID = t.tids[id], id
+	}
+	wanted.apply(t.stub, &t.credentials)
+	t.credentials = wanted
+	return t.stub.run(t.pid)
+}
+
+// spareID returns one that no thread has, and that every host allows. If a thread takes it later, the move is refused.
+func spareID(threads []thread) int {
+	const smallestLimit = 32768 // This is PID_MAX_DEFAULT.
+	id := smallestLimit - 1
+	for slices.ContainsFunc(threads, func(th thread) bool { return th.ID == id }) {
+		id--
+	}
+	return id
+}
+
+// threadLike returns the thread that should open a file again.
+func (t *Standby) threadLike(o opener) int {
+	if o == t.credentials.opener() {
+		return t.pid
+	}
+	return t.founder
+}
+
 func startThreads(t *Standby, added []thread) error {
 	if len(added) == 0 {
 		return nil
 	}
-	const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM | unix.CLONE_PTRACE
-	const argumentsSize = 80
-	for _, th := range added {
-		ids := t.stub.placeWords(uint64(th.ID))
-		t.stub.expect(th.ID, unix.SYS_CLONE3, t.stub.placeWords(flags, 0, 0, 0, 0, 0, 0, 0, ids, 1), argumentsSize)
+	ids := make([]int, len(added))
+	for i, th := range added {
+		ids[i] = th.ID
 	}
-	if err := t.stub.run(t.pid); err != nil {
+	if err := cloneThreads(t, t.founder, &t.fresh.Credentials, ids); err != nil {
 		return err
 	}
-	records, err := t.engine.listThreads(t.pid)
-	if err != nil {
-		return err
-	}
-	for i := range records {
-		t.tids[records[i].ownID()] = records[i].idAt(t.engine.level)
-	}
 	for _, th := range added {
-		if err := awaitStop(t.tids[th.ID], unix.SIGSTOP); err != nil {
+		tid := t.tids[th.ID]
+		if err := th.schedule(tid, &t.fresh); err != nil {
 			return err
 		}
-	}
-	for _, th := range added {
-		th.apply(t.stub)
-		if err := t.stub.start(t.tids[th.ID]); err != nil {
+		th.Settings.apply(t.stub, &t.fresh.Settings)
+		th.Credentials.apply(t.stub, &t.fresh.Credentials)
+		if err := t.stub.start(tid); err != nil {
 			return err
 		}
 	}
@@ -246,23 +273,24 @@ func startThreads(t *Standby, added []thread) error {
 }
 
 // apply adds the calls by which a thread that has the standby's first settings takes its own.
-func (th *thread) apply(s *stub) {
-	settings := &th.Settings
+func (settings *threadSettings) apply(s *stub, from *threadSettings) {
 	s.add(unix.SYS_PRCTL, unix.PR_SET_NAME, s.place(bytesOf(&settings.Name)))
 	s.add(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, settings.TimerSlack)
 	s.add(unix.SYS_SET_TID_ADDRESS, settings.TIDAddress)
 	s.add(unix.SYS_SET_ROBUST_LIST, settings.RobustList, robustListSize)
-	s.add(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, settings.Priority-normalPriority)
 	if settings.AltStackSize != 0 {
 		s.add(unix.SYS_SIGALTSTACK, s.placeWords(settings.AltStack, settings.AltStackFlags, settings.AltStackSize))
 	}
-	if th.Affinity != "" {
-		s.add(unix.SYS_SCHED_SETAFFINITY, 0, uint64(len(th.Affinity)), s.place([]byte(th.Affinity)))
+	if settings.Personality != from.Personality {
+		s.add(unix.SYS_PERSONALITY, settings.Personality)
 	}
-	th.Credentials.apply(s)
+	if settings.PrivilegeFlags&noNewPrivileges != 0 {
+		s.add(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	}
 }
 
-// leaderKind gives the first thread its settings. That waits for the freeze, since the other threads inherit from it.
+// leaderKind ends the founder, and gives the first thread its settings. That waits for the freeze, since the other threads
+// may inherit from it.
 type leaderKind struct{}
 
 func (leaderKind) send(s *Source) error {
@@ -276,7 +304,17 @@ func (leaderKind) receive(t *Standby) error {
 	if !t.frozen {
 		return nil
 	}
-	t.threads[0].apply(t.stub)
+	if t.founder != t.pid {
+		if err := t.stub.exit(t.founder); err != nil {
+			return err
+		}
+		delete(t.tids, t.founderID)
+		t.founder = t.pid
+	}
+	if err := t.threads[0].schedule(t.pid, &t.fresh); err != nil {
+		return err
+	}
+	t.threads[0].Settings.apply(t.stub, &t.fresh.Settings)
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, t.process.Dumpable) // Each change of credentials has reset it.
 	return t.stub.run(t.pid)
 }

@@ -1,0 +1,51 @@
+//go:build amd64
+
+package standby
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// streamCount is the number of standard streams, which are the first descriptors.
+const streamCount = 3
+
+// A givenStream is a standard stream that the task still has from its runtime. The standby keeps the one that its own
+// launcher gave it, which leads to the target's logs.
+type givenStream struct{}
+
+// isGiven reports whether a descriptor is the stream that the caller has named for its number.
+func (s *Source) isGiven(r *fileRecord) bool {
+	if r.FD >= streamCount || s.options.Streams[r.FD] == "" {
+		return false
+	}
+	name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // If it has been closed since, it is not.
+	return name == s.options.Streams[r.FD]
+}
+
+func (*givenStream) read(*Source, *fileRecord) error { return nil }
+
+func (*givenStream) open(_ *descriptorTable, d *descriptor) int { return d.FD }
+
+func (*givenStream) fill(*Standby, *descriptor) error { return nil }
+
+// closeLackingStreams adds the calls that close those of the first descriptors that the source has closed.
+func closeLackingStreams(s *stub, all []descriptor) {
+	for fd := range streamCount {
+		if len(all) > 0 && all[0].FD == fd {
+			all = all[1:]
+			continue
+		}
+		s.add(unix.SYS_CLOSE, uint64(fd))
+	}
+}
+
+// fillStreams adds the calls that leave a new standby with just its first descriptors, whether or not the launcher gave
+// them. So whatever it opens for a moment gets the number streamCount, until it has the task's descriptors.
+func fillStreams(s *stub) {
+	for range streamCount {
+		s.add(unix.SYS_EVENTFD2, 0, 0)
+	}
+	s.add(unix.SYS_CLOSE_RANGE, streamCount, 1<<31, 0)
+}
