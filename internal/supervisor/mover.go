@@ -146,23 +146,31 @@ func (m *Mover) startSupervisor(s spec, enter func(func() error) error) (pid int
 func (*Mover) StepsRunInParallel() {}
 
 // checkSupervisor refuses a task whose supervisor, of an earlier release, would harm it in a check or a move.
-func checkSupervisor(t mover.Task) error {
+func checkSupervisor(t mover.Task) (supervisorOf06, error) {
 	if hasOldSupervisor(t) {
-		return criu.ErrOldSupervisor
+		return 0, criu.ErrOldSupervisor
 	}
-	return checkSupervisorOf06(t)
+	old, err := findSupervisorOf06(t)
+	if err != nil {
+		return 0, err
+	}
+	return old, old.checkSafe()
 }
 
 // Check implements mover.Checker.
-func (m *Mover) Check(ctx context.Context, t mover.Task) (mover.Report, error) {
-	err := checkSupervisor(t)
+func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
+	old, err := checkSupervisor(t)
+	if err == nil {
+		if report, err = m.dispatcher.Check(ctx, t); err != nil {
+			return report, err
+		}
+		err = old.checkState()
+	}
 	if o, is := errors.AsType[mover.Obstacle](err); is {
-		return mover.Report{Obstacles: []mover.Obstacle{o}}, nil
+		report.Obstacles = append(report.Obstacles, o)
+		return report, nil
 	}
-	if err != nil {
-		return mover.Report{}, err
-	}
-	return m.dispatcher.Check(ctx, t)
+	return report, err
 }
 
 // PrepareCheckpoint implements mover.Mover.
@@ -170,7 +178,8 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 	if v := version.FromContext(ctx); v != 0 && v < version.V6 { // a target of 0.5 would drop state without a word
 		return errors.New("moves need cluster version 0.6; run `perch upgrade finish`")
 	}
-	if err := checkSupervisor(t); err != nil {
+	old, err := checkSupervisor(t)
+	if err != nil {
 		return err
 	}
 	m.recoverFiles(t) // of an arrival whose mover died after the release
@@ -180,12 +189,16 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 			return err
 		}
 	}
-	return m.dispatcher.PrepareCheckpoint(m.warning(ctx, t), t, preface)
+	return old.prepare(t, func() error { return m.dispatcher.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
 }
 
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return m.dispatcher.Checkpoint(m.warning(ctx, t), t, state)
+	old, err := findSupervisorOf06(t)
+	if err != nil {
+		return err
+	}
+	return old.checkpoint(t, func() error { return m.dispatcher.Checkpoint(m.warning(ctx, t), t, state) })
 }
 
 // warning returns the context of a step whose warnings are logged.

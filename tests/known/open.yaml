@@ -34,11 +34,6 @@ bugs:
     text: >-
       The TCP, HTTP or gRPC probe that is under way as a node's agent stops or pauses fails, as can one that meets a freeze while `perch-services` is down or has just paused. With a liveness `failureThreshold` of 1, kubelet restarts the pod. Raise that, or drain the node first.
     scripts: [stopped-agent-fails-a-probe-that-may-fail-only-once]
-  - name: first-move-from-0-6-has-some-of-its-losses
-    kind: lost data
-    text: >-
-      A program that 0.6 started keeps that release's mover until it has moved once, even after the upgrade is finished. That move can lose writes through a mapping that replaced a read-only one, and changes the names of accepted Unix connections. Start such a program again.
-    scripts: [program-of-0-6-loses-mapped-writes]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-

@@ -318,6 +318,9 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 		if found[i].Inventory == nil { // an agent of 0.6 passes such a task on
 			return ErrOldSupervisor
 		}
+		if err := found[i].addUnixNamesOf06(p.images(tree)); err != nil {
+			return err
+		}
 		if err := found[i].spareUnboundFiles(p.images(tree)); err != nil {
 			return err
 		}

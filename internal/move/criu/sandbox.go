@@ -84,16 +84,6 @@ func checkNothingHidden(tree Tree) error {
 			return fmt.Errorf("process %q has set PR_SET_MDWE, which a move would lift", process.name)
 		case t.TrapsCalls || t.HasSegments:
 			return fmt.Errorf("process %q traps its own system calls or has an LDT, which cannot be carried", process.name)
-		case t.TrapsInstructions:
-			return fmt.Errorf("process %q has forbidden itself RDTSC or CPUID, which a move would allow", process.name)
-		case t.UsesPorts:
-			return fmt.Errorf("process %q has access to this machine's I/O ports, which cannot be carried", process.name)
-		case t.MasksAddresses:
-			return fmt.Errorf("process %q has turned on tagged addresses, which a move would turn off", process.name)
-		case t.FlushesIO:
-			return fmt.Errorf("process %q has set PR_SET_IO_FLUSHER, which a move would clear", process.name)
-		case t.CoreCookie != 0 && t.CoreCookie != first.ParentCoreCookie:
-			return fmt.Errorf("process %q keeps others off its cores with PR_SCHED_CORE, which a move would lift", process.name)
 		case t.Unshared:
 			return fmt.Errorf("a thread of process %q has its own directory or descriptors, which cannot be carried", process.name)
 		case t.ID != 0 && t.OwnID == process.ownID && t.ID != first.ID && t.ExitSignal != int(unix.SIGCHLD):
@@ -101,8 +91,25 @@ func checkNothingHidden(tree Tree) error {
 		case process.stopped && t.StopSignal != 0 && t.StopSignal != int(unix.SIGSTOP):
 			return withRemedy(fmt.Errorf("process %q is stopped by %s, which cannot be carried", process.name, unix.SignalName(unix.Signal(t.StopSignal))), "send it SIGCONT")
 		}
-		return nil
+		return checkSettingsCarried(t, first, process)
 	})
+}
+
+// checkSettingsCarried fails if a thread has one of the [hidden.Settings] that no move carries.
+func checkSettingsCarried(t, first hidden.Thread, process status) error {
+	switch {
+	case t.TrapsInstructions:
+		return fmt.Errorf("process %q has forbidden itself RDTSC or CPUID, which a move would allow", process.name)
+	case t.UsesPorts:
+		return fmt.Errorf("process %q has access to this machine's I/O ports, which cannot be carried", process.name)
+	case t.MasksAddresses:
+		return fmt.Errorf("process %q has turned on tagged addresses, which a move would turn off", process.name)
+	case t.FlushesIO:
+		return fmt.Errorf("process %q has set PR_SET_IO_FLUSHER, which a move would clear", process.name)
+	case t.CoreCookie != 0 && t.CoreCookie != first.ParentCoreCookie:
+		return fmt.Errorf("process %q keeps others off its cores with PR_SCHED_CORE, which a move would lift", process.name)
+	}
+	return nil
 }
 
 // givenKeys counts those in a thread's session keyring that are the machine's, and so are not missed elsewhere.
