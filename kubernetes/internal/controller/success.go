@@ -58,7 +58,7 @@ func (c *Controller) pinEviction(ctx context.Context, r admission.Request) admis
 	if err != nil {
 		return notYet("%v", err)
 	}
-	if p == nil || e.Preconditions.UID != nil || !keepsName(p) || c.policy(p) == api.Never {
+	if p == nil || e.Preconditions.UID != nil || !lingers(p) && (!keepsName(p) || c.policy(p) == api.Never) {
 		return admission.Allowed("")
 	}
 	var body map[string]any // which keeps fields that are newer than we are

@@ -26,6 +26,9 @@ const (
 	answerPatience = 20 * time.Second
 	// retryWindow is how long after a move's end an eviction is taken to ask about that move. kubectl asks every 5 s.
 	retryWindow = 8 * time.Second
+	// retryAfter is when an evictor's client should repeat an eviction whose move goes on. client-go does so ten times by
+	// itself, even for an evictor that asks once. It is the least that can be asked, since the old record soon goes.
+	retryAfter = time.Second
 )
 
 func refusal(code int32, reason metav1.StatusReason, format string, args ...any) admission.Response {
@@ -104,6 +107,9 @@ func (c *Controller) answer(ctx context.Context, e eviction, p *corev1.Pod) (adm
 		return admission.Response{}, err
 	}
 	recent := time.Since(m.Status.Since.Time) < retryWindow
+	if m.Spec.UID == p.UID && recent && (m.Status.Phase == api.Succeeded || m.Between()) && isSlow(m) && !e.dryRun {
+		return c.succeed(ctx, e, p, m) // the move may have ended between two repeats of its eviction
+	}
 	// An eviction that goes by name may be the repeat of one that has worked.
 	if m.Between() && (!m.Ended() || m.Status.Phase == api.Succeeded && recent) {
 		if drained, err := c.isShunned(ctx, p); !drained && e.byName || p.UID == m.Spec.UID {
@@ -113,14 +119,14 @@ func (c *Controller) answer(ctx context.Context, e eviction, p *corev1.Pod) (adm
 	switch policy := c.policy(p); {
 	case m.Spec.UID == p.UID && m.Status.Phase == api.Succeeded:
 		return moved(m), nil
+	case m.Spec.UID == p.UID && !m.Ended() && !e.dryRun:
+		return c.await(ctx, e, p, m)
 	case lingers(p):
 		return gone("pod %s has moved, and is now %s", p.Name, p.Annotations[releasedKey]), nil
 	case inMove(p) && alive(p):
 		return notYet("pod %s is part of a move that has not ended", p.Name), nil
 	case !policy.Valid():
 		return notYet("the annotation %s must be always, prefer or never, and is %q", api.PolicyKey, policy), nil
-	case m.Spec.UID == p.UID && !m.Ended() && !e.dryRun:
-		return c.await(ctx, e, p, m)
 	case policy == api.Never:
 		return c.allow(ctx, p)
 	case e.dryRun:
@@ -202,8 +208,12 @@ func (c *Controller) await(ctx context.Context, e eviction, p *corev1.Pod, m *ap
 	if _, deferrable := p.Annotations[deferrableKey]; deferrable {
 		answer.Result.Message += ". " + deferredWords
 	}
+	answer.Result.Details = &metav1.StatusDetails{RetryAfterSeconds: int32(retryAfter.Seconds())}
 	return answer, nil
 }
+
+// isSlow reports whether a move has outlasted an eviction's wait for it.
+func isSlow(m *api.PodMove) bool { return time.Since(m.CreationTimestamp.Time) >= answerPatience }
 
 // The descheduler counts a refusal with deferredWords as an eviction under way, if the pod has the annotation deferrableKey.
 const deferrableKey, deferredWords = "descheduler.alpha.kubernetes.io/request-evict-only", "Eviction triggered evacuation"

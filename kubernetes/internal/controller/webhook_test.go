@@ -2,9 +2,11 @@ package controller
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	jsonpatch "github.com/evanphx/json-patch/v5"
 	admissionv1 "k8s.io/api/admission/v1"
@@ -18,11 +20,11 @@ import (
 
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/tests/known"
 )
 
-// evicts asks both webhooks while the world runs, and expects an answer.
-func (w *world) evicts(name, eviction string, code int32, words string) {
-	w.Helper()
+// ask passes an eviction through both webhooks.
+func (w *world) ask(name, eviction string) admission.Response {
 	request := admission.Request{AdmissionRequest: admissionv1.AdmissionRequest{
 		Namespace: key.Namespace, Name: name, Object: runtime.RawExtension{Raw: []byte(eviction)},
 	}}
@@ -35,12 +37,24 @@ func (w *world) evicts(name, eviction string, code int32, words string) {
 		request.Object.Raw, err = patch.Apply(request.Object.Raw)
 		w.must(err)
 	}
+	return w.controller.evict(w.Context(), request)
+}
+
+// runUntilAnswered runs the world beside an evictor.
+func (w *world) runUntilAnswered(evictor func() admission.Response) admission.Response {
 	answer := make(chan admission.Response, 1)
-	go func() { answer <- w.controller.evict(w.Context(), request) }()
+	go func() { answer <- evictor() }()
 	for synctest.Wait(); len(answer) == 0; synctest.Wait() {
 		w.run(1, nil)
 	}
-	if r := <-answer; r.Result.Code != code || r.Allowed != (code == 200) || !strings.Contains(r.Result.Message+strings.Join(r.Warnings, ""), words) {
+	return <-answer
+}
+
+// evicts asks while the world runs, and expects an answer.
+func (w *world) evicts(name, eviction string, code int32, words string) {
+	w.Helper()
+	r := w.runUntilAnswered(func() admission.Response { return w.ask(name, eviction) })
+	if r.Result.Code != code || r.Allowed != (code == 200) || !strings.Contains(r.Result.Message+strings.Join(r.Warnings, ""), words) {
 		w.Errorf("the answer is %d %q %q, want %d %q", r.Result.Code, r.Result.Message, r.Warnings, code, words)
 	}
 }
@@ -221,5 +235,54 @@ func TestASlowMoveIsDeferredInTheDeschedulersWords(t *testing.T) {
 			p.Annotations, p.Spec.NodeSelector = map[string]string{deferrableKey: ""}, map[string]string{"disk": "none"}
 		})
 		w.evicts(key.Name, "{}", 429, "Eviction triggered evacuation")
+	})
+}
+
+// evictSlowPod evicts a pod whose first copy takes some time, with one call of client-go. That obeys Retry-After ten times.
+func (w *world) evictSlowPod(copying time.Duration) error {
+	w.change(func(p *corev1.Pod) { p.Spec.Volumes = nil }) // with no token, the old record goes soonest
+	w.copying = func() {
+		time.Sleep(copying)
+		copying = 0
+	}
+	took := copying
+	r := w.runUntilAnswered(func() admission.Response {
+		r := w.ask(key.Name, "{}")
+		for repeats := 0; repeats < 10 && r.Result.Details != nil; repeats++ {
+			time.Sleep(time.Duration(r.Result.Details.RetryAfterSeconds) * time.Second)
+			r = w.ask(key.Name, "{}")
+		}
+		return r
+	})
+	w.run(10, nil)
+	if w.moves == 0 {
+		w.Fatal("the pod has not moved")
+	}
+	if !r.Allowed {
+		return fmt.Errorf("after a copy of %v the answer is %d %q", took, r.Result.Code, r.Result.Message)
+	}
+	return nil
+}
+
+// The first lengths end the move in each part of the gap between two repeats.
+func TestOneCallEvictsAPodWhoseMoveIsSlow(t *testing.T) {
+	lengths := []time.Duration{200 * time.Second}
+	for d := 16 * time.Second; d < 23*time.Second; d += 500 * time.Millisecond {
+		lengths = append(lengths, d+time.Millisecond)
+	}
+	for _, kind := range []string{"ReplicaSet", "StatefulSet"} {
+		for _, copying := range lengths {
+			inWorld(t, kind, func(w *world) {
+				if err := w.evictSlowPod(copying); err != nil {
+					w.Errorf("under a %s: %v", kind, err)
+				}
+			})
+		}
+	}
+}
+
+func TestOneCallEvictsAPodWhoseMoveTakesFiveMinutes(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		known.Fails(w, "move-of-four-minutes-outlasts-its-eviction", w.evictSlowPod(5*time.Minute))
 	})
 }
