@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // NamespaceDir is for a machine's agents.
@@ -29,7 +29,7 @@ const NamespaceDir = "/run/perch"
 // Its processes end with this one.
 type Machine struct {
 	Disk    string
-	Cgroups runc.Cgroups
+	Cgroups cgroup.Set
 	// Unified mounts only version 2 of cgroups.
 	Unified bool
 	// OwnNetwork gives it a network namespace, with only a loopback device.
@@ -43,7 +43,7 @@ type Machine struct {
 
 // New makes the disk of a machine in a directory, whose name no other has. perch is the binary to install.
 func New(dir, name, perch string) (*Machine, error) {
-	cgroups, err := runc.CgroupsOf(os.Getpid())
+	cgroups, err := cgroup.Of(os.Getpid())
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (m *Machine) Boot() error {
 	return nil
 }
 
-func makeCgroup(c runc.Cgroup) error {
+func makeCgroup(c cgroup.Cgroup) error {
 	if err := os.Mkdir(c.Dir(), 0o755); err != nil || !slices.Contains(c.Controllers, "cpuset") {
 		return err
 	}

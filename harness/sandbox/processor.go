@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // Cores are processors, by the kernel's numbers.
@@ -27,8 +27,8 @@ func (c Cores) String() string {
 }
 
 // cgroupWith returns the machine's cgroup that has a controller of version 1, or else its cgroup of version 2.
-func (m *Machine) cgroupWith(controller string) runc.Cgroup {
-	if i := slices.IndexFunc(m.Cgroups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, controller) }); i >= 0 {
+func (m *Machine) cgroupWith(controller string) cgroup.Cgroup {
+	if i := slices.IndexFunc(m.Cgroups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, controller) }); i >= 0 {
 		return m.Cgroups[i]
 	}
 	return m.Cgroups[len(m.Cgroups)-1]

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 const sampleGap = 100 * time.Millisecond
@@ -36,13 +36,13 @@ func (s *site) links() map[string]link {
 }
 
 // memory returns the anonymous and shared memory of a machine, or of a cgroup of its own, which may not exist.
-func (m *machine) memory(cgroup string) (total uint64) {
-	i := slices.IndexFunc(m.Cgroups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "memory") })
+func (m *machine) memory(name string) (total uint64) {
+	i := slices.IndexFunc(m.Cgroups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "memory") })
 	keys := []string{"total_rss", "total_shmem"}
 	if i < 0 {
 		i, keys = len(m.Cgroups)-1, []string{"anon", "shmem"}
 	}
-	text, _ := os.ReadFile(filepath.Join(m.Cgroups[i].Dir(), cgroup, "memory.stat"))
+	text, _ := os.ReadFile(filepath.Join(m.Cgroups[i].Dir(), name, "memory.stat"))
 	for line := range strings.Lines(string(text)) {
 		if key, number, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(keys, key) {
 			n, _ := strconv.ParseUint(number, 10, 64)
@@ -52,9 +52,9 @@ func (m *machine) memory(cgroup string) (total uint64) {
 	return total
 }
 
-func (m *machine) populated(cgroup string) bool {
-	return slices.ContainsFunc(m.Cgroups, func(c runc.Cgroup) bool {
-		processes, _ := os.ReadFile(filepath.Join(c.Dir(), cgroup, "cgroup.procs"))
+func (m *machine) populated(name string) bool {
+	return slices.ContainsFunc(m.Cgroups, func(c cgroup.Cgroup) bool {
+		processes, _ := os.ReadFile(filepath.Join(c.Dir(), name, "cgroup.procs"))
 		return len(processes) > 0
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // Work counts costly steps whose number does not depend on how fast the machine is, so that a test can bound it.
@@ -45,7 +45,7 @@ type workCounter struct {
 }
 
 func (m *machine) countWork() (*workCounter, error) {
-	i := slices.IndexFunc(m.Cgroups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "perf_event") })
+	i := slices.IndexFunc(m.Cgroups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "perf_event") })
 	if i < 0 {
 		i = len(m.Cgroups) - 1 // the one of version 2
 	}

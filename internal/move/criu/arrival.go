@@ -16,6 +16,7 @@ import (
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
@@ -143,16 +144,16 @@ func (c *Container) readyRestore(ctx context.Context, t mover.Task, m *member, i
 }
 
 func (m *member) writeRestoreSettings(images Images) error {
-	cgroups, err := runc.CgroupsOf(os.Getpid())
+	cgroups, err := cgroup.Of(os.Getpid())
 	if err != nil {
 		return err
 	}
-	settings, err := cgroups.YardSetting(filepath.Join(m.home, "cgroups"))
+	settings, err := runc.YardSetting(cgroups, filepath.Join(m.home, "cgroups"))
 	if err != nil {
 		return err
 	}
 	if path := m.runtime.CgroupPath(m.Config); path != "" {
-		settings += cgroups.At(path).RestoreSettings(m.Config)
+		settings += runc.RestoreSettings(cgroups.At(path), m.Config)
 	}
 	return extendSettings(images, m.home, settings)
 }
@@ -244,7 +245,7 @@ func (c *Container) create(m *member) error {
 // checkCgroupFree fails if the container would impose its limits on another's processes.
 func (m *member) checkCgroupFree() error {
 	path := m.runtime.CgroupPath(m.Config)
-	own, err := runc.CgroupsOf(os.Getpid())
+	own, err := cgroup.Of(os.Getpid())
 	if err != nil || path == "" {
 		return err
 	}

@@ -12,14 +12,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 func TestAFreezerHidesNeitherAStopNorAnEarlierPause(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("making a cgroup needs root")
 	}
-	for _, group := range must(runc.CgroupsOf(os.Getpid())).Mounted() {
+	for _, group := range must(cgroup.Of(os.Getpid())).Mounted() {
 		if group.Controllers != nil && !slices.Contains(group.Controllers, "freezer") {
 			continue
 		}
@@ -29,7 +29,7 @@ func TestAFreezerHidesNeitherAStopNorAnEarlierPause(t *testing.T) {
 		must(0, job.Start())
 		t.Cleanup(func() { _, _, _, _ = f.thaw(), job.Process.Kill(), job.Wait(), os.Remove(group.Dir()) })
 		pid := job.Process.Pid
-		must(0, runc.Cgroups{group}.Join(pid))
+		must(0, cgroup.Set{group}.Join(pid))
 		must(0, unix.Kill(pid, unix.SIGSTOP))
 		for !must(readStatus(pid)).stopped {
 			doze(0)

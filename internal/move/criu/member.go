@@ -15,6 +15,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
@@ -178,11 +179,11 @@ func withImages(options *rpc.CriuOpts, root string, images Images) *rpc.CriuOpts
 }
 
 func (m *member) writeDumpSettings(images Images) error {
-	cgroups, err := runc.CgroupsOf(m.root)
+	cgroups, err := cgroup.Of(m.root)
 	if err != nil {
 		return err
 	}
-	yard, err := cgroups.YardSetting(filepath.Join(images.WorkDir(), "cgroups"))
+	yard, err := runc.YardSetting(cgroups, filepath.Join(images.WorkDir(), "cgroups"))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // unlimitedQuota has the file of each version of cgroups that limits processor time, and the value that does not.
@@ -13,7 +13,7 @@ var unlimitedQuota = map[string]string{"cpu.cfs_quota_us": "-1", "cpu.max": "max
 
 // liftQuota takes that limit off the cgroups at a path, where it would throttle CRIU. The result puts it back.
 func liftQuota(path string) (impose func() error, err error) {
-	own, err := runc.CgroupsOf(os.Getpid())
+	own, err := cgroup.Of(os.Getpid())
 	for _, c := range own.At(path).Mounted() {
 		for name, unlimited := range unlimitedQuota {
 			file := filepath.Join(c.Dir(), name)

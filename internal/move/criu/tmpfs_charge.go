@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/linux/headroom"
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/runtime/runc"
@@ -59,7 +60,7 @@ type charger struct {
 	// apart names a cgroup of the helper's own, beside the container's. It is for pages that several containers share. Nothing
 	// says which of them was charged, and another might have no room, so they count only against the pod's limit.
 	apart  string
-	made   runc.Cgroups // for apart
+	made   cgroup.Set // for apart
 	spared int64
 	helper *exec.Cmd
 	line   *os.File
@@ -130,7 +131,7 @@ func (c *charger) answer() error {
 }
 
 func (c *charger) start() error {
-	cgroups, err := runc.CgroupsOf(c.beside)
+	cgroups, err := cgroup.Of(c.beside)
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (c *charger) start() error {
 	if err := c.answer(); err != nil { // by which it has its own memory
 		return err
 	}
-	others := func(c runc.Cgroup) bool { return len(c.Controllers) > 0 && !slices.Contains(c.Controllers, "memory") }
+	others := func(c cgroup.Cgroup) bool { return len(c.Controllers) > 0 && !slices.Contains(c.Controllers, "memory") }
 	cgroups = slices.DeleteFunc(cgroups.Mounted(), others)
 	for i := 0; i < len(cgroups) && c.apart != ""; i++ {
 		cgroups[i].Path = filepath.Join(filepath.Dir(cgroups[i].Path), c.apart)

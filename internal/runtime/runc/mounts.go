@@ -10,6 +10,8 @@ import (
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // CheckMounts fails if the links in a container's root would mislead a restore, as in CVE-2026-119101. It must pass
@@ -31,7 +33,7 @@ func placeMounts(config *specs.Spec) (places []string, err error) {
 	for _, name := range []string{"null", "zero", "full", "random", "urandom", "tty"} { // which runc adds
 		mounts = append(mounts, specs.Mount{Destination: "/dev/" + name})
 	}
-	own, err := CgroupsOf(os.Getpid())
+	own, err := cgroup.Of(os.Getpid())
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 func TestCgroupPath(t *testing.T) {
@@ -45,8 +47,8 @@ func TestLinksThatWouldMisleadARestoreAreRefused(t *testing.T) {
 
 func TestAYardLeadsToTheMachinesMounts(t *testing.T) {
 	mount, yard := t.TempDir(), t.TempDir()
-	all := Cgroups{{Mount: mount}, {Mount: mount, Controllers: []string{"cpu", "cpuacct"}}, {Mount: mount, Controllers: []string{"name=systemd"}}}
-	if setting, err := all.YardSetting(yard); errors.Join(err, os.WriteFile(mount+"/tasks", nil, 0o600)) != nil || !strings.HasPrefix(setting, "cgroup-yard") {
+	all := cgroup.Set{{Mount: mount}, {Mount: mount, Controllers: []string{"cpu", "cpuacct"}}, {Mount: mount, Controllers: []string{"name=systemd"}}}
+	if setting, err := YardSetting(all, yard); errors.Join(err, os.WriteFile(mount+"/tasks", nil, 0o600)) != nil || !strings.HasPrefix(setting, "cgroup-yard") {
 		t.Fatal(setting, err)
 	}
 	for _, name := range []string{"unified", "cpu,cpuacct", "systemd"} {

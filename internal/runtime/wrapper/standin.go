@@ -20,6 +20,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
 )
@@ -113,7 +114,7 @@ func (r *Record) startStandIn(config *specs.Spec, consoleSocket string) error {
 // in meanwhile are the ones that it reads usage from, and watches for the OOM killer.
 func (r *Record) showCgroups(config *specs.Spec, pid int) error {
 	path := r.Runtime.CgroupPath(config)
-	own, err := runc.CgroupsOf(pid)
+	own, err := cgroup.Of(pid)
 	if err != nil || path == "" {
 		return err
 	}
@@ -134,12 +135,12 @@ func parentOf(pid int) (int, error) {
 
 // follow moves a process to another's cgroups, but for those of some controllers of version 1.
 func follow(pid, leader int, except ...string) error {
-	from, err := runc.CgroupsOf(pid)
+	from, err := cgroup.Of(pid)
 	if err != nil {
 		return err
 	}
-	to, err := runc.CgroupsOf(leader)
-	if err != nil || slices.EqualFunc(from, to, func(a, b runc.Cgroup) bool { return a.Path == b.Path }) {
+	to, err := cgroup.Of(leader)
+	if err != nil || slices.EqualFunc(from, to, func(a, b cgroup.Cgroup) bool { return a.Path == b.Path }) {
 		return err
 	}
 	return to.Without(except...).Join(pid)

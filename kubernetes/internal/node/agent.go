@@ -18,15 +18,15 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/wrapper"
 )
 
 // These are the node's paths.
 const (
-	binary  = "/opt/perch/bin/perch"
-	keysDir = "/etc/perch/cluster"
-	cgroup  = "/perch-agent"
+	binary      = "/opt/perch/bin/perch"
+	keysDir     = "/etc/perch/cluster"
+	agentCgroup = "/perch-agent"
 )
 
 const (
@@ -160,12 +160,12 @@ func keepRunning(ctx context.Context, args []string) error {
 
 // leaveContainer lets what the agent starts outlast this container. A checkpoint that is killed halfway may cost its pod.
 func leaveContainer(pid int) error {
-	first, err := runc.CgroupsOf(1)
+	first, err := cgroup.Of(1)
 	if err != nil {
 		return err
 	}
 	// A new cpuset of version 1 takes no process.
-	own := slices.DeleteFunc(first.At(cgroup).Mounted(), func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "cpuset") })
+	own := slices.DeleteFunc(first.At(agentCgroup).Mounted(), func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "cpuset") })
 	for _, c := range own {
 		err = errors.Join(err, os.MkdirAll(c.Dir(), 0o755))
 	}

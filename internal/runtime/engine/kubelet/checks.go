@@ -16,8 +16,8 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/pod"
-	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
 )
@@ -69,11 +69,11 @@ func checkSubPathsStayed(n *transit.Note, all []*wrapper.Record) error {
 
 // processes lists those in a container's cgroup.
 func processes(r *wrapper.Record) (all []procfs.Proc, err error) {
-	groups, err := runc.CgroupsOf(r.Root())
+	groups, err := cgroup.Of(r.Root())
 	if groups = groups.Mounted(); len(groups) == 0 {
 		return nil, err
 	}
-	at := slices.IndexFunc(groups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "freezer") })
+	at := slices.IndexFunc(groups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "freezer") })
 	text, err := os.ReadFile(groups[max(at, 0)].Dir() + "/cgroup.procs")
 	for field := range bytes.FieldsSeq(text) {
 		var pid int
