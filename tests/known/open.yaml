@@ -81,10 +81,11 @@ bugs:
     text: >-
       After a move or an agent's restart, an IPv4 UDP socket that first writes to a peer can take that peer's answers from an unconnected IPv6 socket with the same port, as when the task had not used IPv4 before. Connect that socket, or use two ports.
     scripts: [move-gives-a-port-to-a-first-ipv4-socket]
-  - name: move-of-four-minutes-outlasts-its-eviction
+  - name: slow-move-counts-as-a-failed-eviction
     kind: wrong answer
     text: >-
-      A Kubernetes client repeats an eviction for 230 s while its pod moves, and then reports a failure, though the move goes on. So the descheduler takes another pod too, unless it has `EvictionsInBackground`. [No other answer is right](journal/bugs/eviction-that-moves-a-pod-counts-as-failed.md).
+      The eviction of a pod whose move takes over 230 s is answered 429, and the move goes on. So the descheduler takes another pod too, unless it has `EvictionsInBackground`. For a client that ignores `Retry-After`, that is 20 s. [No other answer is right](journal/bugs/eviction-that-moves-a-pod-counts-as-failed.md).
+    scripts: [slow-move-counts-as-a-failed-eviction]
     tests:
       - {package: kubernetes/internal/controller, name: TestOneCallEvictsAPodWhoseMoveTakesFiveMinutes}
   - name: rebooted-majority-waits-for-all

@@ -283,6 +283,6 @@ func TestOneCallEvictsAPodWhoseMoveIsSlow(t *testing.T) {
 
 func TestOneCallEvictsAPodWhoseMoveTakesFiveMinutes(t *testing.T) {
 	inWorld(t, "ReplicaSet", func(w *world) {
-		known.Fails(w, "move-of-four-minutes-outlasts-its-eviction", w.evictSlowPod(5*time.Minute))
+		known.Fails(w, "slow-move-counts-as-a-failed-eviction", w.evictSlowPod(5*time.Minute))
 	})
 }
