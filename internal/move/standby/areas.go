@@ -85,7 +85,7 @@ func (k *areaKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
-	if !s.frozen {
+	if !s.frozen && s.writes != nil {
 		register(s.writes, records)
 	}
 	var areas []area

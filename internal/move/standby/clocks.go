@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // Clocks are readings of the clocks that differ between hosts.
@@ -52,21 +54,26 @@ func clockOffsets(pid int) (Clocks, error) {
 // longestDelay bounds the harm of hosts whose times of day disagree.
 const longestDelay = 10 * time.Second
 
-// UnshareClocks gives the calling thread's next children a time namespace with the source's clocks. It is for a [Launcher].
-// The time of day tells how long ago those were read.
-func (id Identity) UnshareClocks() error {
+// ClockOffsets returns those of a time namespace with the source's clocks, as the file timens_offsets takes them. It is for
+// a [Launcher]. The time of day tells how long ago the clocks were read.
+func (id Identity) ClockOffsets() (string, error) {
 	host, err := hostClocks()
 	if err != nil {
-		return err
+		return "", err
 	}
 	delay := min(max(time.Since(id.ReadAt), 0), longestDelay)
 	c := Clocks{id.Clocks.Monotonic + delay, id.Clocks.Boot + delay}
-	if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {
-		return os.NewSyscallError("unshare", err)
-	}
 	monotonic, boot := unix.NsecToTimespec(int64(c.Monotonic-host.Monotonic)), unix.NsecToTimespec(int64(c.Boot-host.Boot))
-	text := fmt.Appendf(nil, "monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boot.Sec, boot.Nsec)
-	return os.WriteFile(procPath(unix.Gettid(), "timens_offsets"), text, 0)
+	return fmt.Sprintf("monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boot.Sec, boot.Nsec), nil
+}
+
+// UnshareClocks gives the calling thread's next children such a namespace.
+func (id Identity) UnshareClocks() error {
+	offsets, err := id.ClockOffsets()
+	if err != nil {
+		return err
+	}
+	return spare.UnshareClocks(offsets)
 }
 
 // clockKind sees to it that no clock goes back. A namespace's offsets are fixed before its first process starts, so the

@@ -26,6 +26,7 @@ func newKinds() []namedKind {
 	return []namedKind{
 		{"process", new(processKind)},  // It is first, since the others use its record.
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
+		{"files", new(fileKind)},       // They come before the pages, which a change to a mapped file could drop.
 		{"areas", new(areaKind)},
 		{"pages", new(pageKind)},
 		{"threads", new(threadKind)}, // The first gives up its privileges here.

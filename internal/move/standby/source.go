@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/precopy"
 )
@@ -61,8 +61,9 @@ type Source struct {
 	stream  *bufio.Writer
 	encoder *gob.Encoder
 
-	// thaw is nil unless a tracer holds the process. It returns once that has let go.
-	thaw func()
+	// tracer is the thread that stops the process, and stopped is nil unless it holds that.
+	tracer  *tracer
+	stopped *trace.Frozen
 	// stoppedAt is later than any reading that the frozen process has made.
 	stoppedAt Clocks
 
@@ -77,16 +78,40 @@ type Source struct {
 
 // NewSource starts to move a process, and writes the preface. It stops the process for a moment.
 func (e *Engine) NewSource(pid int, to io.Writer, options SourceOptions) (*Source, error) {
+	s, err := e.openSource(pid, to, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.begin(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Check returns the Refusal that a process's first round would give, if any. It neither stops nor changes the process.
+func (e *Engine) Check(pid int, options SourceOptions) error {
+	s, err := e.openSource(pid, io.Discard, options)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	s.kinds = slices.DeleteFunc(s.kinds, func(k namedKind) bool {
+		_, needsTracking := k.kind.(*pageKind)
+		return needsTracking
+	})
+	_, err = s.round()
+	return err
+}
+
+func (e *Engine) openSource(pid int, to io.Writer, options SourceOptions) (*Source, error) {
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("pidfd_open", err)
 	}
 	s := &Source{engine: e, options: options, pid: pid, pidfd: pidfd, kinds: newKinds(), stream: bufio.NewWriterSize(to, streamBuffer)}
 	s.encoder = gob.NewEncoder(s.stream)
-	if err := s.begin(); err != nil {
-		s.Close()
-		return nil, err
-	}
+	s.tracer = startTracer()
 	return s, nil
 }
 
@@ -188,34 +213,52 @@ func (s *Source) Converge(ctx context.Context) error {
 	return &Refusal{"pages", fmt.Sprintf("it still writes %d KiB a round after %d rounds", previous>>10, mostRounds)}
 }
 
-// Freeze stops the process, and writes the last round. The caller must already hold its packets. If Freeze fails, the
+// Throttle keeps the process from running for a percentage of the time, until ctx ends. It must have returned before Stop.
+func (s *Source) Throttle(ctx context.Context, percent *atomic.Int64) {
+	s.writes.Throttle(ctx, percent)
+}
+
+// Stop stops every thread as its tracer, so the process runs on if the caller dies. It does nothing to one that is stopped.
+func (s *Source) Stop() error {
+	if s.stopped != nil {
+		return nil
+	}
+	err := s.tracer.do(func() (err error) {
+		s.stopped, err = trace.Freeze(s.pid)
+		return err
+	})
+	if err != nil {
+		s.tracer.end() // which frees a thread that was slow to stop
+		s.tracer = startTracer()
+		return fmt.Errorf("stop the task: %w", err)
+	}
+	return nil
+}
+
+// Thaw undoes Stop.
+func (s *Source) Thaw() {
+	if s.stopped == nil {
+		return
+	}
+	_ = s.tracer.do(func() error { // It cannot fail.
+		s.stopped.Thaw()
+		return nil
+	})
+	s.stopped = nil
+}
+
+// Freeze is Stop, and then the last round. The caller must already hold the process's packets. If Freeze fails, the
 // process runs again.
 func (s *Source) Freeze() error {
 	if s.frozen {
 		return errAfterFreeze
 	}
-	sent, thaw, ended := make(chan error, 1), make(chan struct{}), make(chan struct{})
-	s.thaw = func() {
-		close(thaw)
-		<-ended
+	if err := s.Stop(); err != nil {
+		return err
 	}
-	go func() {
-		defer close(ended)
-		_ = spare.Thread(func() error { // Its result goes to sent.
-			frozen, err := trace.Freeze(s.pid)
-			if err != nil {
-				sent <- fmt.Errorf("stop the task: %w", err)
-				return nil
-			}
-			defer frozen.Thaw()
-			sent <- s.lastRound()
-			<-thaw
-			return nil
-		})
-	}()
-	err := <-sent
+	err := s.tracer.do(s.lastRound)
 	if err != nil {
-		s.letGo()
+		s.Thaw()
 	}
 	return err
 }
@@ -229,16 +272,9 @@ func (s *Source) lastRound() (err error) {
 	return err
 }
 
-func (s *Source) letGo() {
-	if s.thaw != nil {
-		s.thaw()
-		s.thaw = nil
-	}
-}
-
 // Kill ends the frozen process, which runs no further instruction. Close must follow.
 func (s *Source) Kill() error {
-	if s.thaw == nil {
+	if s.stopped == nil {
 		return errors.New("the task is not frozen, so it may have run since its last round")
 	}
 	return os.NewSyscallError("pidfd_send_signal", unix.PidfdSendSignal(s.pidfd, unix.SIGKILL, nil, 0))
@@ -246,7 +282,11 @@ func (s *Source) Kill() error {
 
 // Close ends the move. A process that has not been killed runs on as it was.
 func (s *Source) Close() {
-	s.letGo()
+	s.Thaw()
+	if s.tracer != nil {
+		s.tracer.end()
+		s.tracer = nil
+	}
 	if s.writes != nil {
 		s.writes.Close()
 		s.writes = nil

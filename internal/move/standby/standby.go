@@ -34,6 +34,8 @@ type Launcher func(Identity) (pid int, err error)
 // TargetOptions are a caller's parts of a move.
 type TargetOptions struct {
 	Launch Launcher
+	// AwaitFiles returns once the task's files are as they were at its freeze. It is nil if they always are.
+	AwaitFiles func() error
 	// Witness compares the finished standby with its source. Only tests may leave it out.
 	Witness Witness
 }

@@ -1,0 +1,37 @@
+//go:build amd64
+
+package standby
+
+import "perch.example/perch/internal/base/spare"
+
+// A tracer is a thread that runs one function after another, since only the thread that has stopped a process may read it.
+// Its end lets go of whatever it still holds.
+type tracer struct {
+	work    chan func() error
+	results chan error
+	ended   chan struct{}
+}
+
+func startTracer() *tracer {
+	t := &tracer{work: make(chan func() error), results: make(chan error), ended: make(chan struct{})}
+	go func() {
+		defer close(t.ended)
+		_ = spare.Thread(func() error { // It cannot fail.
+			for f := range t.work {
+				t.results <- f()
+			}
+			return nil
+		})
+	}()
+	return t
+}
+
+func (t *tracer) do(f func() error) error {
+	t.work <- f
+	return <-t.results
+}
+
+func (t *tracer) end() {
+	close(t.work)
+	<-t.ended
+}
