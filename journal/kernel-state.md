@@ -49,7 +49,7 @@ A Python program under `perch run`, as root, with two threads, timers, locks, pi
 |---|---|
 | Every file's `f_cred`, and a socket pair's `sk_peer_cred`, has CRIU's capabilities and not the task's | **Changed in silence.** Calls that check the opener's rights would pass. |
 | A mapping's file no longer holds the `flock` of the descriptor that it was mapped from | **Lost in silence.** Closing the descriptor then frees a lock that the mapping had kept. |
-| Listeners and bound UDP sockets have a `sock_reuseport`, though they never had `SO_REUSEPORT` | **Changed in silence.** Another socket with that option may be able to bind the port. |
+| Listeners and bound UDP sockets have a `sock_reuseport`, though they never had `SO_REUSEPORT` | **It was a wrong answer, and is fixed.** See below. |
 | Anonymous areas have `VM_NORESERVE` | **Changed in silence.** They are no longer charged against overcommit. |
 | Keep-alive times, IPv4's TTL and each thread's slice are set to the source's defaults, where they were unset | Changed, mildly: they no longer follow the host. |
 | Each thread keeps a hardware breakpoint's `perf_event` | **Fixed.** CRIU now runs with `CRIU_FAULT=130`, and sets none. An aborted dump left one too. CRIU 4.3 has dropped breakpoints as slower, and ignores that number; `freeze.md` found no clear cost either way. A task that 0.6 has moved needs one more move by CRIU. |
@@ -64,11 +64,24 @@ A second program had some fifty unusual settings. It was rightly refused for `SO
 | Difference after the move | Verdict |
 |---|---|
 | A file has lost `POSIX_FADV_RANDOM` | **Lost in silence.** It changes only speed. |
-| A connection has lost a `TCP_MAXSEG` that was set after its handshake | **Lost in silence,** with little effect by then. |
+| A connection has lost a `TCP_MAXSEG` that was set after its handshake | **It was a wrong answer, and is fixed.** See below. |
 | The credentials of a file's opener and owner lose their `securebits`, or a session keyring, or gain capabilities | As for `f_cred`, above. |
 | `mm.context.flags` gains 4, probably `MM_CONTEXT_LOCK_LAM` | A declaration is lacking. |
 
 Neither program is a test yet.
+
+### Two of those, tried
+
+Both could be seen by a program. They are the rows `own_ports` and `late_segment_size` of `TestSettingsAreCarried`, which failed before the fixes.
+
+**A second server could listen on a moved server's port.** The group was only the sign. CRIU binds with `SO_REUSEADDR` and `SO_REUSEPORT`, and clears them afterwards.
+The port's `inet_bind_bucket` keeps `fastreuseport` and `fastreuse`, and while those are set `inet_csk_get_port` admits a newcomer with the option without looking at the other sockets.
+The comparison does not see the bucket, which belongs to the network namespace. `criu/ports.go` now has a socket in repair mode bind and listen on each port for a moment, which clears both.
+They are only caches, so ports that really are shared stay so. UDP has no such cache, and its row passed before. The group itself stays.
+Lookups and binds test the socket's own `sk_reuseport` first, so by reading Linux 6.12 all that remains is that `SO_ATTACH_REUSEPORT_CBPF` succeeds on such a socket, where it gave `EINVAL`, and then does nothing.
+
+**`TCP_MAXSEG`** changes nothing on the wire after the handshake, but `getsockopt` shows it again once the connection has ended. It is now read by BPF, and set again, unless the cluster still has hosts of 0.6.
+`tcprepair` had the opposite fault: it left its own `TCP_MAXSEG` on every connection. The first test was **a wrong guess,** that the size applies to the socket's next connection. `tcp_disconnect` clears it.
 
 ## Other kernels
 

@@ -12,6 +12,7 @@ import (
 const (
 	noQueue, receiveQueue, sendQueue = 0, 1, 2
 
+	optionMSS                                       = 2
 	optionWindowScale, optionSACK, optionTimestamps = 3, 4, 8
 	hasTimestamps, hasSACK, hasWindowScale          = 1, 2, 4
 	hasMicroseconds                                 = 64

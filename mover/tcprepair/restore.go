@@ -132,7 +132,11 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 }
 
 func (s *Socket) setHandshake(c *calls) {
-	options := append(make([]unix.TCPRepairOpt, 0, 3), unix.TCPRepairOpt{Code: optionWindowScale, Val: uint32(s.SendScale) | uint32(s.ReceiveScale)<<16})
+	c.set(unix.SOL_TCP, unix.TCP_MAXSEG, 0) // The program would otherwise see it, once the connection has ended.
+	options := append(make([]unix.TCPRepairOpt, 0, 4),
+		unix.TCPRepairOpt{Code: optionWindowScale, Val: uint32(s.SendScale) | uint32(s.ReceiveScale)<<16},
+		unix.TCPRepairOpt{Code: optionMSS, Val: uint32(s.MSS)}, // TCP_MAXSEG takes only half of its range.
+	)
 	if s.SACK {
 		options = append(options, unix.TCPRepairOpt{Code: optionSACK})
 	}

@@ -128,6 +128,27 @@ func TestResetAndOptionsAreCarried(t *testing.T) {
 	})
 }
 
+func TestARestoreChoosesNoSegmentSize(t *testing.T) {
+	inNamespace(t, func() {
+		a, b := pair()
+		before := must(Dump(a))
+		a = carry(a)
+		defer closeSocket(a)
+		if after := must(Dump(a)); after.MSS != before.MSS {
+			t.Errorf("the peer's limit was %d, and is %d", before.MSS, after.MSS)
+		}
+		must(0, errors.Join(unix.SetsockoptLinger(b, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}), unix.Close(b)))
+		if _, err := readAll(a); !errors.Is(err, unix.ECONNRESET) {
+			t.Fatalf("the connection ended with %v", err)
+		}
+		// A socket that has closed shows the size that was chosen for it, if there is one.
+		shown := must(unix.GetsockoptInt(a, unix.SOL_TCP, unix.TCP_MAXSEG))
+		if used := must(unix.GetsockoptTCPInfo(a, unix.SOL_TCP, unix.TCP_INFO)).Snd_mss; shown != int(used) {
+			t.Errorf("the socket has a TCP_MAXSEG of %d", shown)
+		}
+	})
+}
+
 // A restore leaves the buffers alone if a new socket's will do. Each of these is a reason why they will not.
 func TestBuffersAreCarried(t *testing.T) {
 	for name, change := range map[string]func(c *calls, peer int){

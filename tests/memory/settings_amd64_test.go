@@ -18,7 +18,7 @@ func newSetter(t *testing.T, habit string) *rig {
 
 func TestSettingsAreCarried(t *testing.T) {
 	for habit := range strings.FieldsSeq(`forced_bypass bypass_until_exec branches advised_huge_pages key_after_code
-		in_handler in_handler_after_tiles signalled fast_open_listener at_soft_limit`) {
+		in_handler in_handler_after_tiles signalled fast_open_listener own_ports late_segment_size at_soft_limit`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newSetter(t, habit)
 			for _, aborts := range []bool{false, true, false} {

@@ -24,6 +24,7 @@ everything = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0xffffffff
 signal.signal(signal.SIGIO, signal.SIG_IGN)
 reach("listening")
 clients, sized, gaps, twins, wake = {}, [], [], [], os.pipe()
+limited = listener.accept()[0]; limited.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1000)
 for i in range(300):
     c = (old if i % 4 == 2 else listener).accept()[0]; fd = c.fileno(); clients[fd] = [c, b""]
     if i % 2: c.setsockopt(*options[i % len(options)])
@@ -58,6 +59,9 @@ before = look()
 watch = libc.inotify_init(); libc.inotify_rm_watch(watch, libc.inotify_add_watch(watch, b"/", 0x400))
 reach("unread"); os.close(watch); reach("ready")
 print("changed:", list(look() ^ before)[:20])
+limited.recv(1); limited.shutdown(socket.SHUT_WR)
+while limited.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != 7: time.sleep(.001) # The size shows once it has closed.
+print("segment size:", limited.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG))
 print("few by CRIU:", sum(c.getsockopt(S, socket.SO_REUSEPORT) for c, _ in clients.values()) < 10) # which leaves that set
 while clients:
     for fd, _ in level.poll(.01) + edge.poll(.01):
@@ -70,6 +74,7 @@ func TestCRIUCarriesManyConnectionsAsTheyWere(t *testing.T) {
 	s := newStage(t)
 	p, peer := s.stage(manyConnections), s.run(1)
 	p.at("listening", func() {})
+	limited := peer.dial(p.task.at(7))
 	clients := make([]net.Conn, 300)
 	for i := range clients {
 		port := uint16(7)
@@ -86,6 +91,10 @@ func TestCRIUCarriesManyConnectionsAsTheyWere(t *testing.T) {
 	})
 	if got := p.said("changed:"); got != "[]" {
 		t.Error("these changed:", got)
+	}
+	must(0, limited.Close())
+	if got := p.said("segment size:"); got != "1000" {
+		t.Error("a TCP_MAXSEG of 1000 is now", got)
 	}
 	if p.said("few by CRIU:") != "True" {
 		t.Error("CRIU carried the plain connections too")

@@ -285,6 +285,14 @@ func (f File) SendsUrgent() (bool, error) {
 	return ahead > 0, f.err
 }
 
+var chosenSegmentSize = memberOf("tcp_sock", "rx_opt.user_mss")
+
+// ChosenSegmentSize returns what a TCP socket was given as TCP_MAXSEG, or zero.
+func (f File) ChosenSegmentSize() (int, error) {
+	size := f.read(f.inet(), chosenSegmentSize)
+	return int(size), f.err
+}
+
 // Groups returns a socket's, with the latest of each family first.
 func (f File) Groups() (all []Group, _ error) {
 	socket := f.inet()

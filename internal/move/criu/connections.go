@@ -196,7 +196,11 @@ func sendConnections(tree Tree, all []taken, to io.Writer) error {
 			if err := checkSendsNoUrgent(view, d, fd); err != nil {
 				return nil, err
 			}
-			return appendConnection(image, fd, usual)
+			var found descriptors
+			if err := found.addSegmentSize(view, d, fd); err != nil {
+				return nil, err
+			}
+			return found.appendConnection(image, fd, usual)
 		})
 		for _, set := range t.sets {
 			image = append(image, set...)
@@ -210,12 +214,12 @@ func sendConnections(tree Tree, all []taken, to io.Writer) error {
 	return nil
 }
 
-func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
-	var found descriptors
+// appendConnection adds a connection's other options to those that have been found, and appends its record.
+func (s *descriptors) appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	if err := checkCarriedOptions(fd); err != nil {
 		return nil, err
 	}
-	if err := found.addChanged(fd, option{}, usual); err != nil {
+	if err := s.addChanged(fd, option{}, usual); err != nil {
 		return nil, err
 	}
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -226,8 +230,8 @@ func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	if err == nil && socket.Ending() { // it has timed out since it was chosen
 		return nil, errUnheardFailure
 	}
-	b = packed.AppendUints(b, uint64(family), uint64(len(found.Options)))
-	for _, o := range found.Options {
+	b = packed.AppendUints(b, uint64(family), uint64(len(s.Options)))
+	for _, o := range s.Options {
 		b = packed.AppendUints(b, uint64(o.Level), uint64(o.Name), uint64(uint32(o.Value)), uint64(o.Size), o.Wide[0], o.Wide[1])
 	}
 	return packed.AppendBlob(b, socket.Append(make([]byte, 0, 256))), err

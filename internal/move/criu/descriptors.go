@@ -26,6 +26,8 @@ type descriptors struct {
 	Files    []socketFile `json:"files,omitempty"`
 	Timers   []timer      `json:"timers,omitempty"`
 	Spent    []spentSet   `json:"spent,omitempty"`
+	// Ports are those of the TCP sockets that CRIU restores.
+	Ports map[uint16]boundPort `json:"ports,omitempty"`
 
 	pipes     map[uint32][]pipeState // the named ones, by their inodes
 	settings  Settings               // the namespace's
@@ -214,6 +216,9 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 			seen[d.name] = true
 			return d.borrow(func(fd int) error {
 				if err := checkSendsNoUrgent(found.view, d, fd); err != nil {
+					return err
+				}
+				if err := found.addSegmentSize(found.view, d, fd); err != nil {
 					return err
 				}
 				return found.add(fd, d.process.ownID, d.number)

@@ -230,7 +230,7 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 	control, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	usual, usualErr := usualCongestion()
 	info, infoErr := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err := errors.Join(err, usualErr, infoErr, s.checkUnsigned(fd)); err != nil {
+	if err := errors.Join(err, usualErr, infoErr, s.checkUnsigned(fd), s.addPort(fd, on)); err != nil {
 		return err
 	}
 	if control != usual || s.settings.has("tcp_congestion_control") {
@@ -240,6 +240,25 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 		return s.addChanged(fd, on, slices.Concat(connected, leftSet))
 	}
 	return s.addChanged(fd, on, unconnected)
+}
+
+// addSegmentSize notes a connection's TCP_MAXSEG. That shows only once the connection has ended, so it is read from the
+// kernel. A host of 0.6 would read it back, and give up. fd is a copy of d.
+func (s *descriptors) addSegmentSize(view *hiddenView, d descriptor, fd int) error {
+	if isTCP, err := speaksTCP(fd); err != nil || !isTCP || view.tree.oldTarget || !isConnected(fd) {
+		return err
+	}
+	size, err := view.of(d.pid).File(d.number).ChosenSegmentSize()
+	if size != 0 {
+		s.Options = append(s.Options, option{Process: d.process.ownID, FD: d.number, Level: unix.IPPROTO_TCP, Name: unix.TCP_MAXSEG, Value: size})
+	}
+	return errors.Join(view.err, err)
+}
+
+// isConnected is isConnection for a descriptor.
+func isConnected(fd int) bool {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && isConnection(info)
 }
 
 // isConnection reports whether a TCP socket is or has been one.

@@ -72,7 +72,8 @@ func giveOptions(fd int, all []option) error {
 		}
 	}
 	for _, o := range all {
-		if slices.Contains(readsBackAltered, [2]int{o.Level, o.Name}) {
+		// A connection shows the size of its segments in place of the size that was chosen.
+		if slices.Contains(readsBackAltered, [2]int{o.Level, o.Name}) || o.is(unix.IPPROTO_TCP, unix.TCP_MAXSEG) && isConnected(fd) {
 			continue
 		}
 		if err := o.check(fd); err != nil {
@@ -153,7 +154,7 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 			return fmt.Errorf("restore a socket's unread datagrams: %w", err)
 		}
 	}
-	return nil
+	return s.completePorts(pids)
 }
 
 // rehearseOptions fails if a running task's socket has an option that a restore could not give back. It tries them on a new
@@ -162,7 +163,7 @@ func (s *descriptors) rehearseOptions(fd, family, protocol int) error {
 	if family != unix.AF_INET && family != unix.AF_INET6 || protocol != unix.IPPROTO_TCP && protocol != unix.IPPROTO_UDP {
 		return nil
 	}
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && isConnection(info) {
+	if isConnected(fd) {
 		return nil
 	}
 	kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)

@@ -126,6 +126,40 @@ static int fast_open_listener(void) {
 		!connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&at, sizeof at) && accept(listener, 0, 0) >= 0;
 }
 
+static int bound(int kind, int port, int option) {
+	int fd = socket(AF_INET, kind, 0);
+	if (option) setsockopt(fd, SOL_SOCKET, option, &(int){1}, sizeof(int));
+	if (!bind(fd, (void *)&(struct sockaddr_in){AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}}, sizeof(struct sockaddr_in))) return fd;
+	close(fd);
+	return -1;
+}
+
+// Ports 7 to 9 are not shared, whatever a newcomer asks for. Ports 10 and 11 are, each in its own way.
+static int ports_are_as_bound(void) {
+	for (int port = 7; port <= 9; port++)
+		if (bound(port == 9 ? SOCK_DGRAM : SOCK_STREAM, port, SO_REUSEPORT) >= 0 || bound(port == 9 ? SOCK_DGRAM : SOCK_STREAM, port, SO_REUSEADDR) >= 0) return 0;
+	return !close(bound(SOCK_STREAM, 10, SO_REUSEPORT)) && !close(bound(SOCK_STREAM, 11, SO_REUSEADDR));
+}
+
+static int own_ports(void) {
+	int is_set_up = !listen(bound(SOCK_STREAM, 7, SO_REUSEADDR), 5) && bound(SOCK_STREAM, 8, 0) >= 0 && bound(SOCK_DGRAM, 9, 0) >= 0 &&
+		!listen(bound(SOCK_STREAM, 10, SO_REUSEPORT), 5) && bound(SOCK_STREAM, 11, SO_REUSEADDR) >= 0;
+	if (!is_set_up || !ports_are_as_bound()) abort();
+	await_move();
+	return ports_are_as_bound();
+}
+
+// The size shows once the connection has ended.
+static int late_segment_size(void) {
+	struct sockaddr_in at = {AF_INET, htons(7), {htonl(INADDR_LOOPBACK)}};
+	int listener = bound(SOCK_STREAM, 7, 0), client = socket(AF_INET, SOCK_STREAM, 0), server, size = 1000;
+	if (listen(listener, 5) || connect(client, (void *)&at, sizeof at) || (server = accept(listener, 0, 0)) < 0) abort();
+	if (setsockopt(client, IPPROTO_TCP, TCP_MAXSEG, &size, sizeof size)) abort();
+	await_move();
+	if (setsockopt(server, SOL_SOCKET, SO_LINGER, &(struct linger){1}, sizeof(struct linger)) || close(server) || read(client, &size, 1) != -1) abort();
+	return !getsockopt(client, IPPROTO_TCP, TCP_MAXSEG, &size, &(socklen_t){sizeof size}) && size == 1000;
+}
+
 struct ends { struct sockaddr_un own, peer; socklen_t own_size, peer_size; struct ucred maker; };
 
 static struct ends ends_of(int fd) {
@@ -272,6 +306,8 @@ int main(int count, char **words) {
 	OF_THREAD(in_handler_after_tiles);
 	OF_PROCESS(signalled);
 	OF_PROCESS(fast_open_listener);
+	OF_PROCESS(own_ports);
+	OF_PROCESS(late_segment_size);
 	OF_PROCESS(path_names);
 	OF_PROCESS(relative_names);
 	OF_PROCESS(abstract_names);
