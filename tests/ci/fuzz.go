@@ -62,7 +62,7 @@ func (p *plan) fuzzJobs(pkg testPackage, binary, corpus string) ([]*queue.Job, e
 	var jobs []*queue.Job
 	for _, target := range targets {
 		name := "fuzz:" + pkg.dir + ":" + target
-		job := p.test(name, p.times.need(name, queue.Medium), binary, "-test.run=^$", "-test.fuzz=^"+target+"$",
+		job := p.test(name, queue.Share(2), binary, "-test.run=^$", "-test.fuzz=^"+target+"$",
 			"-test.fuzztime=20000x", "-test.fuzzminimizetime=100x", "-test.parallel=2", "-test.fuzzcachedir="+corpus)
 		job.Dir = filepath.Join(p.checkout, pkg.dir)
 		jobs = append(jobs, p.chosen(job)...)

@@ -74,7 +74,7 @@ func (p *plan) order() {
 			continue
 		}
 		background = append(background, job)
-		if job == p.buildPerch || job == p.buildReleases || job.Name == "build:tests" {
+		if job == p.buildPerch || job == p.buildReleases || job.Name == "build:tests" || job.Name == "build:race" {
 			first = append(first, job)
 		}
 	}

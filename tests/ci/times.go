@@ -17,7 +17,7 @@ const (
 	// unknownTime starts a new job fairly early, in case it is a long one.
 	unknownTime = 20 * time.Second
 	// headroom is how much more of the cores a job gets than its mean, since its work comes in bursts.
-	headroom = 1.5
+	headroom = 4.0 / 3
 )
 
 // times holds what each job cost when it was last recorded, by its name.

@@ -18,7 +18,7 @@ import (
 
 const (
 	CoresPerSet  = 4
-	slotsPerCore = 2
+	slotsPerCore = 4
 	// coresPerBackgroundJob keeps builds from all finishing late together. Each of them can use many cores.
 	coresPerBackgroundJob = 8
 )
