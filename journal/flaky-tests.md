@@ -207,8 +207,8 @@ They had 17 failures. Only one came by chance.
 ## TestAProgramMovesUnderItsOwnLimits
 
 Its case of `ulimit -n 64` failed once in CI, with CRIU's `send_fds failed (-109)`. That is `ETOOMANYREFS`. By reading, Linux compares the descriptors that the *user* has in flight, on the whole machine,
-with the sender's limit, and CRIU sends from inside the program. Other jobs are root too. The queue now runs the test with nothing beside it; the test is unchanged. The failure was not reproduced.
+with the sender's limit, and CRIU sends from inside the program. Other jobs are root too. The queue now runs the test with nothing beside it; the test is unchanged.
 
-**Still open, and not yet on the list:** a real program with a low limit can meet the same abort, and runs on. Raising its soft limit further for the dump would cure all but a low hard limit.
+`TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight` then reproduced it, with 24 descriptors in flight and a soft limit of 12. The soft limit is now raised to 16,384 for the dump. A low *hard* limit, as in the first test, can be raised only with `CAP_SYS_RESOURCE`; without it the move may abort, and the program runs on.
 
-**Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four.
+**Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four. Only a build with cgo calls that, and the packages are built without.

@@ -19,9 +19,13 @@ The source reads it from the kernel, since `SO_PEERCRED` gives it only in the re
 Only `clone3` chooses a number, and Go cannot call that, so a program that is stopped before its first instruction does. A fork of the mover itself would copy its page tables.
 Each such process costs 2.9 ms of the freeze (`BenchmarkImpersonate`). The tests are `TestAUnixConnectionStillNamesAProcessThatHasEnded`, the row `ended_makers`, and `holds-containers-unix-connections-keep-their-names`.
 
-**What is left** (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser`). The user and group are right, but another process is named, if the true one lives and has given up that user for good, or if a thread has since been given the ended one's number.
-Linux notes the calling thread's process and credentials together. Once CRIU has finished, no thread of that process can have those credentials, and no other process can have that number, so nothing can make the note then.
-It could be made only inside CRIU's restore, before that drops each thread's credentials, which has not been tried. A refusal would pin every server that listens as root and then drops it.
+**A maker that has given up its user.** Linux notes the calling thread's process and credentials together, and once CRIU has finished no thread of such a process can have them. A refusal would pin every server that listens as root and then drops it.
+The first idea was to act inside CRIU's restore, before that drops credentials. By reading, CRIU already traces a container's first process by then, so it was not built.
+The target now edits the image, so that the first thread has the lost user as its *saved* one, and takes that back before the task runs (`savedids.go`). The source only plans it: a target of 0.6 would leave the process with root.
+The first try failed with `EPERM`, since `prlimit` on a process whose ids differ needs `CAP_SYS_RESOURCE`. Without that capability such a process is lent no spare descriptors. The test's maker is root and has given up user 1234; the reverse needs that capability, and has not run.
+
+**What is left** (`unix-peer-that-has-ended-becomes-another`, `TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers`). The user and group are right, but another process is named in these cases.
+A thread has one saved user, so a second lost user is not lent. Nor is root lent to a process that has kept capabilities, which Linux would clear as it was taken back, nor any to one whose own ids differ. And no process can be made with an id that a thread has since been given.
 
 **An attempt at the name, which was undone.** 2b2ad582 made each connection through the restored listener, whose backlog was one connection meanwhile. That kept the name wherever the listener was open and free.
 It cost one more visit for each connection, and five for one within a process, which had needed none. A task with 3,000 of those, which had moved in 2.7 s, [could no longer move](many-unix-connections-lengthen-the-freeze.md), which is worse than a lost name.

@@ -68,9 +68,9 @@ bugs:
   - name: unix-peer-that-has-ended-becomes-another
     kind: wrong answer
     text: >-
-      If the process that made a Unix connection has given up that user for good, or has ended and a thread has since been given its id, `SO_PEERCRED` names another process after a live move. The user and group are right.
+      If the process that made a Unix connection has given up that user and another for good, or root while it keeps capabilities, or has ended and a thread has since been given its id, `SO_PEERCRED` names another process after a live move. The user and group are right.
     tests:
-      - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser}
+      - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

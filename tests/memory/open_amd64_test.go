@@ -70,8 +70,8 @@ func TestAWatchHearsOfTheFreezesChanges(t *testing.T) {
 	r.expectLost("move-hides-the-freezes-file-events")
 }
 
-func TestAUnixConnectionStillNamesAProcessThatHasGivenUpItsUser(t *testing.T) {
-	newSetter(t, "maker_without_its_user").expectLost("unix-peer-that-has-ended-becomes-another")
+func TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers(t *testing.T) {
+	newSetter(t, "maker_without_two_users").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
 func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {

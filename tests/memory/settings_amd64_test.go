@@ -2,8 +2,11 @@ package memory
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/mover"
 )
@@ -31,6 +34,20 @@ func TestSettingsAreCarried(t *testing.T) {
 	}
 }
 
+func TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight(t *testing.T) {
+	r := newSetter(t, "low_soft_limit")
+	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	if err := unix.Sendmsg(pair[0], nil, unix.UnixRights(slices.Repeat([]int{unix.Stderr}, 24)...), nil, 0); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.tryMove(new(move)); err != nil {
+		t.Fatal(err)
+	}
+	r.expectKept()
+}
+
 func TestAUnixConnectionStillNamesAProcessThatHasEnded(t *testing.T) {
 	r := newKeeper(t, "ended_maker")
 	if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {
@@ -49,7 +66,7 @@ func TestAnAcceptedUnixConnectionKeepsItsName(t *testing.T) {
 
 // These have no aborted move, since the rig's copies share their files.
 func TestUnixConnectionsKeepTheirNames(t *testing.T) {
-	for habit := range strings.FieldsSeq("path_names relative_names names_in_chroot abstract_names closed_path_names closed_abstract_names names_and_queue ended_makers") {
+	for habit := range strings.FieldsSeq("path_names relative_names names_in_chroot abstract_names closed_path_names closed_abstract_names names_and_queue ended_makers maker_without_its_user") {
 		t.Run(habit, func(t *testing.T) {
 			r := newSetter(t, habit)
 			for range 3 {
@@ -64,15 +81,16 @@ func TestUnixConnectionsKeepTheirNames(t *testing.T) {
 
 func TestSettingsThatCannotBeCarriedAreFoundBeforeTheFreeze(t *testing.T) {
 	for habit, reason := range map[string]string{
-		"key_before_code":  "execute-only",
-		"closed_key":       "closed protection key",
-		"at_hard_limit":    "hard limit of 64 descriptors",
-		"trapped_clock":    "RDTSC",
-		"trapped_cpuid":    "CPUID",
-		"ports":            "I/O ports",
-		"io_flusher":       "PR_SET_IO_FLUSHER",
-		"own_cores":        "PR_SCHED_CORE",
-		"tagged_addresses": "tagged addresses",
+		"key_before_code":        "execute-only",
+		"closed_key":             "closed protection key",
+		"at_hard_limit":          "hard limit of 64 descriptors",
+		"pagemap_without_rights": "administrator's rights",
+		"trapped_clock":          "RDTSC",
+		"trapped_cpuid":          "CPUID",
+		"ports":                  "I/O ports",
+		"io_flusher":             "PR_SET_IO_FLUSHER",
+		"own_cores":              "PR_SCHED_CORE",
+		"tagged_addresses":       "tagged addresses",
 	} {
 		t.Run(habit, func(t *testing.T) {
 			r := newSetter(t, habit)

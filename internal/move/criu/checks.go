@@ -62,6 +62,7 @@ var checks = []check{
 	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
 	{at: running | dumping, tree: checkUnnamedUnmapped, remedy: "link or unmap it, or make it with O_EXCL"},
+	{at: running | dumping, tree: checkGainsNoRights, remedy: "close it"},
 	{at: running, tree: checkDatabases},
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},

@@ -18,6 +18,9 @@ import (
 const (
 	// dumpsDescriptors is how many CRIU has open in a process at once.
 	dumpsDescriptors = 4
+	// mostInFlight allows for other dumps. A process may send no descriptor while its user has more in flight, on the
+	// whole machine, than its own limit.
+	mostInFlight = 1 << 14
 	// lentDescriptors is how many more a restored process is allowed while it is completed.
 	lentDescriptors = 256
 )
@@ -78,9 +81,9 @@ func (l *raisedLimit) hideIn(entry *core.CoreEntry) error {
 	return nil
 }
 
-// makeRoom lets a stopped process open a descriptor with a number. mend undoes that.
+// makeRoom lets a stopped process open a descriptor with a number, and send some. mend undoes that.
 func (b *brake) makeRoom(pid, number int) error {
-	l, err := planLimit(pid, func(uint64) uint64 { return uint64(number) + 1 })
+	l, err := planLimit(pid, func(uint64) uint64 { return max(uint64(number)+1, mostInFlight) })
 	if err != nil || l == nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type omitted struct {
 	Inventory   inventory     `json:"inventory,omitzero"`
 	Semaphores  []holders     `json:"semaphores,omitempty"`
 	Peers       []unixPeer    `json:"peers,omitempty"`
+	Loans       []loan        `json:"loans,omitempty"`
 	Stops       []waitingStop `json:"stops,omitempty"`
 	Unnamed     []unnamedFile `json:"unnamed,omitempty"`
 	Rings       []ring        `json:"rings,omitempty"`
@@ -43,7 +44,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [14]error
+	var errs [15]error
 	gap, err := beginWatchGap(tree)
 	if err != nil {
 		return err
@@ -64,12 +65,16 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Unnamed, errs[11] = readUnnamed(tree)
 	o.Terminals, errs[12] = readTerminals(tree)
 	o.Vectors, errs[13] = readVectorSums(tree, view)
+	o.Loans, errs[14] = planLoans(tree, o.Peers)
 	o.Stops = tree.brake.stops()
 	return errors.Join(errs[:]...)
 }
 
 // during runs a restore, and has it count the time since the dump.
 func (o *omitted) during(restore func() error, images Images, source sourceClock) error {
+	if err := lendIDs(images, o.Loans); err != nil {
+		return err
+	}
 	if o.Clocks == nil {
 		return restore()
 	}
@@ -87,6 +92,11 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	ids, err := tree.ids(false)
 	if err != nil {
 		return err
+	}
+	if !mayRaiseHardLimits() { // which it also takes to see the limits of a process with another saved user
+		for _, l := range o.Loans {
+			delete(ids, l.Process)
+		}
 	}
 	return withSpareDescriptors(slices.Collect(maps.Values(ids)), func() error { return o.give(tree, lacking) })
 }
@@ -150,6 +160,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	}
 	if err := restorePeers(tree, ids, o.Peers); err != nil {
 		return fmt.Errorf("restore the names and peers of Unix connections: %w", err)
+	}
+	if err := takeBackIDs(ids, o.Loans); err != nil {
+		return err
 	}
 	if err := o.completeListeners(ids); err != nil {
 		return err

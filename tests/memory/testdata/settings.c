@@ -252,14 +252,41 @@ static int ended_makers(void) {
 	return good && !connect(late, (void *)&at, sizeof at) && is_as(late, was[0]);
 }
 
-static int maker_without_its_user(void) {
+static int drop_capabilities(void) {
 	struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3};
 	struct __user_cap_data_struct none[2] = {};
+	return !syscall(SYS_capset, &header, none);
+}
+
+static int maker_without_its_user(void) {
 	int pair[2];
-	if (seteuid(1234) || socketpair(AF_UNIX, SOCK_STREAM, 0, pair) || seteuid(0) || prctl(PR_SET_DUMPABLE, 1) || syscall(SYS_capset, &header, none)) abort();
+	if (seteuid(1234) || socketpair(AF_UNIX, SOCK_STREAM, 0, pair) || seteuid(0) || prctl(PR_SET_DUMPABLE, 1) || !drop_capabilities()) abort();
 	struct ends was = ends_of(pair[0]);
 	await_move();
-	return is_as(pair[0], was);
+	uid_t real, effective, saved;
+	return is_as(pair[0], was) && !getresuid(&real, &effective, &saved) && !(real | effective | saved);
+}
+
+static int maker_without_two_users(void) {
+	int first[2], second[2];
+	if (seteuid(1234) || socketpair(AF_UNIX, SOCK_STREAM, 0, first) || seteuid(0)) abort();
+	if (seteuid(1235) || socketpair(AF_UNIX, SOCK_STREAM, 0, second) || seteuid(0) || prctl(PR_SET_DUMPABLE, 1) || !drop_capabilities()) abort();
+	struct ends first_was = ends_of(first[0]), second_was = ends_of(second[0]);
+	await_move();
+	return is_as(first[0], first_was) && is_as(second[0], second_was);
+}
+
+// Only a file that an administrator has opened shows the frame of a page.
+static int pagemap_without_rights(void) {
+	unsigned long long entry;
+	int pagemap = drop_capabilities() ? open("/proc/self/pagemap", O_RDONLY) : -1;
+	return stays(pagemap >= 0) && pread(pagemap, &entry, 8, (unsigned long)&entry / 4096 * 8) == 8 && entry << 9 == 0;
+}
+
+// CRIU sends descriptors from inside a process, which may not while its user has more than its limit in flight.
+static int low_soft_limit(void) {
+	struct rlimit own = {12, 4096}, now;
+	return stays(drop_capabilities() && !setrlimit(RLIMIT_NOFILE, &own)) && !getrlimit(RLIMIT_NOFILE, &now) && !memcmp(&now, &own, sizeof own);
 }
 
 static int out_of_descriptors(rlim_t hard) {
@@ -317,6 +344,9 @@ int main(int count, char **words) {
 	OF_PROCESS(names_and_queue);
 	OF_PROCESS(ended_makers);
 	OF_PROCESS(maker_without_its_user);
+	OF_PROCESS(maker_without_two_users);
+	OF_PROCESS(pagemap_without_rights);
+	OF_PROCESS(low_soft_limit);
 	OF_PROCESS(at_soft_limit);
 	OF_PROCESS(at_hard_limit);
 	OF_THREAD(trapped_clock);
