@@ -86,7 +86,7 @@ func TestARestoreWithoutHugePagesGivesTheSettingBack(t *testing.T) {
 		t.Run(args, func(t *testing.T) {
 			r := newOddity(t, strings.Fields(args)...)
 			target := r.newCopy()
-			_, _ = mover.Check(t.Context(), target.Mover, task) // By its answer it has made its mounts. The check may fail, for want of a program.
+			must(mover.Check(t.Context(), target.Mover, task)) // by whose answer it has made its mounts
 			check(os.WriteFile(r.dir+"/enabled", []byte("[always] madvise never\n"), 0o600))
 			must(exec.Command("nsenter", "--mount", "--target", fmt.Sprint(target.supervisor.Process.Pid),
 				"mount", "--bind", r.dir+"/enabled", "/sys/kernel/mm/transparent_hugepage/enabled").Output())
