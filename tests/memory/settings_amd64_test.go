@@ -37,8 +37,7 @@ func TestSettingsAreCarried(t *testing.T) {
 func TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight(t *testing.T) {
 	r := newSetter(t, "low_soft_limit")
 	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
-	defer unix.Close(pair[0])
-	defer unix.Close(pair[1])
+	t.Cleanup(func() { check(unix.Close(pair[0]), unix.Close(pair[1])) })
 	if err := unix.Sendmsg(pair[0], nil, unix.UnixRights(slices.Repeat([]int{unix.Stderr}, 24)...), nil, 0); err != nil {
 		t.Fatal(err)
 	}
