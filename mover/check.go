@@ -64,6 +64,8 @@ type Report struct {
 	ColdPolicy ColdPolicy `json:"coldPolicy,omitempty"`
 	// StopTimeout is how long the processes may take to end in a cold move. JSON has it in nanoseconds.
 	StopTimeout time.Duration `json:"stopTimeout,omitempty"`
+	// Engine says what would carry the task in a live move. It is zero for a mover that has only one.
+	Engine Engine `json:"engine,omitzero"`
 	// Scheduled says that only the task's scheduler can ready a target for it, so a drain waits for that to move it.
 	Scheduled bool `json:"scheduled,omitempty"`
 }

@@ -66,6 +66,8 @@ type Task struct {
 	Version uint8 `json:"version,omitempty"`
 	// Untouched says that Checkpoint or Restore has certainly not begun, so an ending has only a preparation to undo.
 	Untouched bool `json:"untouched,omitempty"`
+	// Fallback is set for the source's Resume, if the move has aborted with [ErrFallback]. It has that error's text.
+	Fallback string `json:"fallback,omitempty"`
 	// Fate says why a copy is discarded. It is empty in other steps, and if the agent cannot be sure.
 	Fate Fate `json:"fate,omitempty"`
 }

@@ -16,12 +16,13 @@ import (
 // A note is what a resident mover says before its reply, if the request allows. The agent sends a flush or a turn back
 // once that has happened.
 type note struct {
-	Note  string `json:"note,omitempty"`
-	Bytes uint64 `json:"bytes,omitempty"`
-	Text  string `json:"text,omitempty"`
+	Note   string `json:"note,omitempty"`
+	Bytes  uint64 `json:"bytes,omitempty"`
+	Text   string `json:"text,omitempty"`
+	Engine Engine `json:"engine,omitzero"`
 }
 
-const progressNote, roundNote, flushNote, turnNote, warningNote = "progress", "round", "flush", "turn", "warning"
+const progressNote, roundNote, flushNote, turnNote, warningNote, engineNote = "progress", "round", "flush", "turn", "warning", "engine"
 
 // progressGap is the least time between two notes of progress.
 const progressGap = 200 * time.Millisecond
@@ -45,6 +46,8 @@ func awaitReply(ctx context.Context, conn *net.UnixConn, state *statePipe) (repl
 			Progress(ctx)
 		case m.Note == warningNote:
 			Warn(ctx, m.Text)
+		case m.Note == engineNote:
+			UsesEngine(ctx, m.Engine)
 		case m.Note == roundNote:
 			BeginRound(ctx, m.Bytes)
 		case m.Note == flushNote || m.Note == turnNote:
@@ -110,6 +113,7 @@ func hearCaller(ctx context.Context, conn *net.UnixConn, takesNotes bool) (conte
 		return ctx, cancel
 	}
 	ctx = WithWarnings(ctx, func(text string) { c.say(note{Note: warningNote, Text: text}) })
+	ctx = WithEngine(ctx, func(e Engine) { c.say(note{Note: engineNote, Engine: e}) })
 	return WithRounds(WithProgress(ctx, c.progress), c), cancel
 }
 

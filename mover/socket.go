@@ -64,6 +64,7 @@ type reply struct {
 	Protocol  int    `json:"protocol,omitempty"`
 	Error     string `json:"error,omitempty"`
 	Untouched bool   `json:"untouched,omitempty"`
+	Fallback  bool   `json:"fallback,omitempty"`
 }
 
 func (r reply) err(s step) error {
@@ -73,6 +74,9 @@ func (r reply) err(s step) error {
 		return nil
 	}
 	err := fmt.Errorf("the mover said %q", r.Error)
+	if r.Fallback {
+		return Fallback(errors.New(r.Error))
+	}
 	if r.Untouched {
 		return Untouched(err)
 	}
@@ -246,7 +250,7 @@ func (s *server) answer(ctx context.Context, conn *net.UnixConn) {
 	}
 	end()
 	files.Close()
-	answer := reply{Protocol: protocol, Untouched: errors.Is(err, ErrUntouched)}
+	answer := reply{Protocol: protocol, Untouched: errors.Is(err, ErrUntouched), Fallback: errors.Is(err, ErrFallback)}
 	if err != nil {
 		answer.Error = fmt.Sprintf("%.*s", maxComplaint, cmp.Or(err.Error(), "failed"))
 	}

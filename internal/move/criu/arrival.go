@@ -272,7 +272,7 @@ func (c *Container) startChild(m *member, o wrapper.Order) error {
 	log, pidFile := filepath.Join(m.home, "runc.log"), filepath.Join(m.home, "pid")
 	cmd := m.runtime.Detached(log, m.ID, m.home, pidFile, o.Args)
 	cmd.Env, cmd.ExtraFiles = o.Env, runc.WithLine(o.Line)
-	if err := c.parent.RunRuntime(cmd, RuntimeCall{ID: m.ID, Note: c.note, Network: o.Network}); err != nil {
+	if err := c.parent.RunRuntime(cmd, RuntimeCall{ID: m.ID, Note: c.note, Network: o.Network, Clocks: o.Clocks}); err != nil {
 		// A runc that was killed leaves the id taken, by a state with no container.
 		if _, missing := m.runtime.Client().State(context.Background(), m.ID); isUnknownToRunc(missing) {
 			_ = m.runtime.Delete(context.Background(), m.ID) // or else the next try says so

@@ -22,6 +22,8 @@ const (
 	held
 	// dumping is beside the dump, when nothing runs. It is for slow checks of what CRIU does not touch.
 	dumping
+	// standing is the freeze of a move by standbys. Their engine compares all that is a process's own, and these do the rest.
+	standing
 )
 
 // A check finds something that a move would lose, or that would make it fail. It changes nothing that the task can see.
@@ -67,10 +69,10 @@ var checks = []check{
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
-	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
-	{at: running | dumping, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
+	{at: running | dumping | standing, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
+	{at: running | dumping | standing, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
 	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name"},
-	{at: running | dumping, trees: checkNoSharedFile, remedy: "close it in all but one"},
+	{at: running | dumping | standing, trees: checkNoSharedFile, remedy: "close it in all but one"},
 	{at: dumping, trees: checkSharedPipesEmpty},
 	{at: running, trees: func(trees []Tree) error { // and again in the pause
 		_, err := systemVGuests(trees)
@@ -86,13 +88,13 @@ var checks = []check{
 		return err
 	}, remedy: "remove it"},
 	{at: running | dumping, tree: ofContainer(checkOutlivesParent)},
-	{at: running | dumping, network: func(p *Pipeline, _ mover.Task) error {
+	{at: running | dumping | standing, network: func(p *Pipeline, _ mover.Task) error {
 		if p.inside { // so it has no other interface
 			return nil
 		}
 		return checkOwnConnections()
 	}},
-	{at: dumping, network: (*Pipeline).checkSettings},
+	{at: dumping | standing, network: (*Pipeline).checkSettings},
 	{at: held, tree: checkWatchesBeforeDump},
 }
 

@@ -92,7 +92,7 @@ func (c *Container) member(tree Tree) *member {
 
 // Trees implements Workload.
 func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err error) {
-	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil }) { // a check has come in mid-move
+	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil || m.byStandby }) { // a check has come in mid-move
 		return c.trees(), nil
 	}
 	c.cold = t.Cold
@@ -226,14 +226,14 @@ func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, i
 	if err := c.readyRestore(ctx, t, m, images); err != nil {
 		return 0, err
 	}
-	return m.criu.pid, c.charge(ctx, m, false)
+	return m.criu.pid, c.charge(ctx, m, m.criu.pid, false)
 }
 
 // Restore implements Workload.
 func (c *Container) Restore(ctx context.Context, _ mover.Task, tree Tree, images Images) (root int, err error) {
 	m := c.member(tree)
 	if m.charger.owed {
-		if err := c.charge(ctx, m, true); err != nil {
+		if err := c.charge(ctx, m, m.criu.pid, true); err != nil {
 			return 0, err
 		}
 	}

@@ -81,12 +81,14 @@ func checkEmpty(tree Tree, pipe string) error {
 		if d.name != pipe {
 			return nil
 		}
-		return d.borrow(func(fd int) error {
-			unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
-			if unread > 0 {
-				return errors.New("its unread input would be left behind")
-			}
-			return os.NewSyscallError("ioctl", err)
-		})
+		return d.borrow(checkNothingWaits)
 	})
+}
+
+func checkNothingWaits(pipe int) error {
+	unread, err := unix.IoctlGetInt(pipe, unix.TIOCINQ)
+	if unread > 0 {
+		return errors.New("its unread input would be left behind")
+	}
+	return os.NewSyscallError("ioctl", err)
 }

@@ -56,7 +56,8 @@ type member struct {
 	charger  charger  // likewise
 	// podCharger is for a /dev/shm that other members have too.
 	podCharger charger
-	paused     bool // by a checkpoint
+	byStandby  bool // in the present move
+	paused     bool // by a checkpoint, or as a finished standby
 	stopped    bool // by a restore
 	due        bool // it has no process, and Resume must start it afresh
 	created    bool // by runc, which has yet to start it
@@ -247,7 +248,7 @@ func (m *member) recover(ctx context.Context, cold bool) error {
 	if m.record != nil && m.record.Waiting() {
 		m.root, m.standIn = m.record.Root(), m.record.StandIn()
 		m.stopped, m.due = m.root != 0 && !cold, m.root == 0
-		if m.due || !cold {
+		if m.due {
 			return nil
 		}
 	}
@@ -259,6 +260,7 @@ func (m *member) recover(ctx context.Context, cold bool) error {
 		return err
 	}
 	m.root, m.paused, m.created = state.Pid, state.Status == "paused", state.Status == "created"
+	m.stopped = m.stopped && !m.paused // as a standby is
 	return m.brake.load()
 }
 
@@ -268,11 +270,14 @@ func isUnknownToRunc(err error) bool {
 }
 
 func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
-	if m.brake == nil {
-		return nil, nil
+	if m.brake != nil {
+		m.criu.end()
 	}
-	switch m.criu.end(); {
-	case m.paused && m.freezer == freezer{}: // by the last mover
+	switch {
+	case m.paused && m.freezer == freezer{}: // by the last mover, which may have died as it read a connection
+		if err := endRepairs(Tree{Root: m.root}); err != nil {
+			mover.Warn(ctx, "its connections could not all be mended: "+err.Error())
+		}
 		err = m.runtime.Client().Resume(ctx, m.ID)
 	case m.paused:
 		err = m.freezer.thaw()
@@ -281,6 +286,9 @@ func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
 		return nil, err
 	}
 	m.paused = false
+	if m.brake == nil {
+		return nil, nil
+	}
 	return m.brake.mend(ctx, m.root), nil
 }
 
@@ -314,7 +322,7 @@ func (m *member) dismiss() {
 		m.runtime.RemoveCgroups(m.Config)
 	}
 	m.criu.end()
-	m.criu, m.arrival, m.external = nil, nil, nil
+	m.criu, m.arrival, m.external, m.byStandby = nil, nil, nil, false
 }
 
 func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duration) error {

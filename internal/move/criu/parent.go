@@ -41,6 +41,8 @@ type RuntimeCall struct {
 	ID, Note string
 	// Network names the namespace in which a restore runs.
 	Network string
+	// Clocks are the offsets of a time namespace for the container, if it is to have one.
+	Clocks string
 }
 
 // Parentage passes between releases, so a field may be added to it, but none may change.
@@ -192,7 +194,7 @@ func (p *LocalParent) RunRuntime(cmd *exec.Cmd, r RuntimeCall) error {
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = pipes[0], pipes[1], pipes[2]
 	if r.Network == "" {
-		err = cmd.Run()
+		err = runc.WithClocks(r.Clocks, cmd.Run)
 	} else {
 		err = runc.Restoring(r.Network, cmd.Run)
 	}

@@ -43,6 +43,9 @@ const maxDescription = 16 << 20
 //	8. run the last checks, and
 //	   send what the images omit -- state --->    restore each tree, and add what they omit
 //
+// That is a move by CRIU. With standbys, which engine.go chooses after step 1, the target starts a stopped copy of each tree
+// in step 3, and the rounds keep that equal. Steps 4 to 8 are then one last round, beside the carriers' and the checks.
+//
 // A cold move runs no checks, and stops the task in place of steps 4 to 6 and 8.
 type Pipeline struct {
 	// GhostNotes is a directory that outlasts the process, for [SweepGhosts]. It may be empty.
@@ -60,6 +63,10 @@ type Pipeline struct {
 	rules    netrules.Rules // at the target, until they are applied
 	loopback bool           // it may be held
 	paths    claim
+
+	engine     mover.Engine
+	departures departures // of each tree, at the source of a move by standbys
+	arrivals   arrivals   // and at its target
 
 	pages  []*pagePipes     // of each tree, at the source
 	memory []*departure     // likewise
@@ -114,16 +121,13 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 		if err := p.check(t, p.trees, running); err != nil {
 			return err
 		}
-		if err := p.prepareDump(); err != nil {
-			return err
-		}
 		for i := range p.trees {
 			_ = p.trees[i].findWatches() // or it is stopped only once, and the freeze's checks meet that failure
 			p.trees[i].findDatabases()
 		}
-	}
-	if err := p.ready(t, func(tree *Tree) error { return p.workload.ReadyDump(ctx, t, *tree, p.images(*tree)) }); err != nil {
-		return err
+		if err := p.readyEngine(ctx, t); err != nil {
+			return err
+		}
 	}
 	description, err := p.workload.Describe(ctx, t)
 	if err != nil {
@@ -135,7 +139,14 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 	out := newSender(preface)
 	if err := p.carry(out, func(c Carrier, to io.Writer) error { return c.SendAhead(ctx, p.trees, to) }); err != nil {
 		return err
-	} else if err := out.close(); err != nil {
+	}
+	if err := p.sendEngine(out); err != nil {
+		return err
+	}
+	if err := p.beginStandbys(out); err != nil {
+		return err
+	}
+	if err := out.close(); err != nil {
 		return err
 	}
 	out = newSender(preface)
@@ -143,6 +154,26 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 		return err
 	}
 	return out.close()
+}
+
+// readyEngine chooses that of a live move, and does all that it can before the copy.
+func (p *Pipeline) readyEngine(ctx context.Context, t mover.Task) error {
+	p.closePages()
+	var notStandby error
+	p.departures, notStandby = p.planStandbys(t, p.trees)
+	p.engine = engineFor(notStandby)
+	for _, d := range p.departures {
+		if err := d.workload.begin(); err != nil {
+			return err
+		}
+	}
+	if notStandby == nil {
+		return nil
+	}
+	if err := p.prepareDump(); err != nil {
+		return err
+	}
+	return p.ready(t, func(tree *Tree) error { return p.workload.ReadyDump(ctx, t, *tree, p.images(*tree)) })
 }
 
 func (p *Pipeline) copiers() (all []copier) {
@@ -154,6 +185,9 @@ func (p *Pipeline) copiers() (all []copier) {
 		}
 	}
 	for i, d := range p.memory {
+		all = append(all, d.copier(p.trees[i]))
+	}
+	for i, d := range p.departures {
 		all = append(all, d.copier(p.trees[i]))
 	}
 	return all
@@ -168,7 +202,6 @@ func (p *Pipeline) letGo() {
 }
 
 func (p *Pipeline) prepareDump() error {
-	p.closePages()
 	loadFormats()
 	err := p.clearImages(dumpSettings)
 	for i := 0; i < len(p.trees) && err == nil; i++ {
@@ -199,6 +232,13 @@ func (p *Pipeline) closePages() {
 		stage.Close()
 	}
 	p.pages, p.memory, p.stages = nil, nil, nil
+	p.closeStandbys()
+}
+
+func (p *Pipeline) closeStandbys() {
+	p.departures.close()
+	p.arrivals.close()
+	p.departures, p.arrivals = nil, nil
 }
 
 // carry has every carrier send its stream, all at once.
@@ -229,7 +269,13 @@ func (p *Pipeline) Checkpoint(ctx context.Context, t mover.Task, state io.Writer
 		if err := sendRest(); err != nil {
 			return err
 		}
-	} else if err := p.freeze(ctx, t, out, sendRest); err != nil {
+		return out.close()
+	}
+	freeze := p.freeze
+	if p.departures != nil {
+		freeze = p.freezeForStandbys
+	}
+	if err := freeze(ctx, t, out, sendRest); err != nil {
 		return err
 	}
 	return out.close()
@@ -253,13 +299,38 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		p.stages = append(p.stages, new(precopy.Stage))
 	}
 	limited.N = math.MaxInt64
+	ahead := func(c Carrier, from io.Reader) error { return c.ReceiveAhead(ctx, p.trees, from) }
+	streams, openings := p.carrierStreams(ahead), make([]opening, len(p.trees))
+	streams[engineStream] = p.receiveEngine
+	for i, tree := range p.trees {
+		streams[standbyStream(tree)] = keepIn(&openings[i].engine)
+		streams[surroundingsStream(tree)] = keepIn(&openings[i].surroundings)
+	}
+	if err := p.receive(head, streams); err != nil {
+		return err
+	}
+	mover.UsesEngine(ctx, p.engine)
+	if p.engine.Name != mover.Standby {
+		if err := p.readyRestore(ctx, t); err != nil {
+			return err
+		}
+		return p.receive(head, p.withMemory(p.carrierStreams(ahead)))
+	}
+	if err := p.launchStandbys(ctx, openings); err != nil {
+		return mover.Fallback(err)
+	}
+	streams = p.carrierStreams(ahead)
+	for i, a := range p.arrivals {
+		streams[standbyStream(p.trees[i])] = a.receiveRounds
+	}
+	return p.receive(head, streams)
+}
+
+// readyRestore brings CRIU to the brink of each tree's restore.
+func (p *Pipeline) readyRestore(ctx context.Context, t mover.Task) error {
 	loadFormats()
 	if !t.Cold {
 		loadProbes()
-	}
-	ahead := func(c Carrier, from io.Reader) error { return c.ReceiveAhead(ctx, p.trees, from) }
-	if err := p.receive(head, ahead); err != nil {
-		return err
 	}
 	if err := p.ready(t, func(tree *Tree) (err error) {
 		tree.restorer, err = p.workload.ReadyRestore(ctx, t, *tree, p.images(*tree))
@@ -270,19 +341,33 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	for i, tree := range p.trees {
 		p.stages[i].Restorer = tree.restorer
 	}
-	return p.receive(head, ahead) // the rounds
-
+	return nil
 }
 
-// receive gives each arriving stream to its carrier, or keeps it among its tree's images.
-func (p *Pipeline) receive(from io.Reader, take func(Carrier, io.Reader) error) error {
-	in := sorter{carriers: map[string]func(io.Reader) error{}, images: map[string]Images{}}
-	in.carriers[rulesStream] = p.receiveRules
+// readers has what takes each arriving stream, by its name.
+type readers = map[string]func(io.Reader) error
+
+func (p *Pipeline) carrierStreams(take func(Carrier, io.Reader) error) readers {
+	streams := readers{}
 	for _, c := range p.carriers {
-		in.carriers[carrierPrefix+c.Name()] = func(from io.Reader) error { return take(c, from) }
+		streams[carrierPrefix+c.Name()] = func(from io.Reader) error { return take(c, from) }
 	}
+	return streams
+}
+
+// withMemory adds the streams of the memory that is staged for CRIU.
+func (p *Pipeline) withMemory(streams readers) readers {
 	for i, tree := range p.trees {
-		in.carriers[memoryStream(tree)] = p.stages[i].Receive
+		streams[memoryStream(tree)] = p.stages[i].Receive
+	}
+	return streams
+}
+
+// receive gives each arriving stream to its reader, or keeps it among its tree's images.
+func (p *Pipeline) receive(from io.Reader, streams readers) error {
+	in := sorter{carriers: streams, images: map[string]Images{}}
+	in.carriers[rulesStream] = p.receiveRules
+	for _, tree := range p.trees {
 		in.images[imagePrefix(tree)] = p.images(tree)
 	}
 	err := in.receive(from)
@@ -298,7 +383,11 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 	if !t.Cold { // whose new process would inherit it
 		defer hurry()()
 	}
-	if err := p.receive(state, func(c Carrier, from io.Reader) error { return c.Receive(ctx, p.trees, from) }); err != nil {
+	streams := p.carrierStreams(func(c Carrier, from io.Reader) error { return c.Receive(ctx, p.trees, from) })
+	if p.arrivals != nil {
+		return p.restoreStandbys(t, state, streams)
+	}
+	if err := p.receive(state, p.withMemory(streams)); err != nil {
 		return err
 	}
 	stamp.At("target: received")
@@ -420,6 +509,8 @@ func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	for _, d := range p.memory {
 		d.reveal()
 	}
+	p.departures.thaw()
+	p.rememberRefusal(t)
 	sleeps, err := p.workload.mend(ctx, t)
 	if err != nil {
 		return err
@@ -464,11 +555,13 @@ func (p *Pipeline) Tidy() error {
 // Discard implements mover.Mover.
 func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.letGo()
+	p.closeStandbys() // first, since a process does not end until its tracer lets go
 	if err := p.workload.Discard(ctx, t); err != nil {
 		return err
 	}
 	p.closePages()
 	err := errors.Join(p.releaseLoopback(t), p.paths.undo(), os.RemoveAll(p.workload.notePath(resumeNoteName)))
+	err = errors.Join(err, os.RemoveAll(p.workload.notePath(refusalNoteName)))
 	for _, c := range p.carriers {
 		err = errors.Join(err, c.Discard(t.Fate))
 	}

@@ -26,6 +26,9 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 	for o := range p.failures(t, trees, running) {
 		report.Obstacles = append(report.Obstacles, o)
 	}
+	departures, notStandby := p.planStandbys(t, trees)
+	departures.close()
+	report.Engine = engineFor(notStandby)
 	parts := []any{p.workload}
 	for _, c := range p.carriers {
 		parts = append(parts, c)

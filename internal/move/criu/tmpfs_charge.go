@@ -172,10 +172,10 @@ func (c *charger) end() {
 }
 
 // charge makes an arriving container's files in memory count against its limit. Their first copy came before it had cgroups.
-// settling says that the last round is over, and a pod's other members may be restoring.
-func (c *Container) charge(ctx context.Context, m *member, settling bool) error {
-	m.charger.beside, m.charger.room = m.criu.pid, headroom.MemoryGaugeOf(m.criu.pid)
-	m.podCharger.beside, m.podCharger.apart = m.criu.pid, "perch-shm-"+m.ID
+// beside is a process in those. settling says that the last round is over, and a pod's other members may be restoring.
+func (c *Container) charge(ctx context.Context, m *member, beside int, settling bool) error {
+	m.charger.beside, m.charger.room = beside, headroom.MemoryGaugeOf(beside)
+	m.podCharger.beside, m.podCharger.apart = beside, "perch-shm-"+m.ID
 	var tops, common []*os.File
 	for _, t := range m.Tmpfs {
 		tops = append(tops, t.top)

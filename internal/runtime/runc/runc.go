@@ -203,6 +203,19 @@ func Restoring(network string, f func() error) error {
 	})
 }
 
+// WithClocks runs f, which calls runc, on one thread. Unless offsets is empty, the container gets a time namespace with those,
+// which runc before 1.2 cannot make. [State.Retime] must then follow.
+func WithClocks(offsets string, f func() error) error {
+	return spare.Thread(func() error {
+		if offsets != "" {
+			if err := spare.UnshareClocks(offsets); err != nil {
+				return err
+			}
+		}
+		return f()
+	})
+}
+
 // ErrNotRunning says that a container got no signal, since it had ended or was paused.
 var ErrNotRunning = errors.New("the container no longer runs")
 

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,6 +27,10 @@ type State struct {
 	// Pid and Started are the first process's. That time is in ticks, by the clock of the runc that started it.
 	Pid     int    `json:"init_process_pid"`
 	Started uint64 `json:"init_process_start"`
+	// Streams has what /proc called its standard input, output and error as it started.
+	Streams []string `json:"external_descriptors"`
+	// Cgroups has its directories by controller. That of version 2 has no name.
+	Cgroups map[string]string `json:"cgroup_paths"`
 
 	runtime Runtime
 	id      string
@@ -64,6 +69,24 @@ func (r Runtime) askRoot() string {
 
 // Runtime returns the one whose Root has the state.
 func (s *State) Runtime() Runtime { return s.runtime }
+
+// FreezerDir returns the cgroup by which runc pauses the container.
+func (s *State) FreezerDir() string { return cmp.Or(s.Cgroups["freezer"], s.Cgroups[""]) }
+
+// Retime replaces the original's start time with the one that the caller reads, since runc knows the first process by that.
+func (s *State) Retime() error {
+	process, err := procfs.NewProc(s.Pid)
+	if err != nil {
+		return err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return err
+	}
+	s.Started = stat.Starttime
+	_, err = s.SaveIn(s.runtime.Root)
+	return err
+}
 
 // ForDump returns the runtime that is to dump a container, whose first process is pid. If it joined its network by a
 // process that has since ended, it gets a copy of its state below root that names its own.

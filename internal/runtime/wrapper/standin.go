@@ -45,6 +45,8 @@ type Order struct {
 	Env  []string `json:"env"`
 	// Network is the path of the network namespace that a restore runs in.
 	Network string `json:"network,omitempty"`
+	// Clocks are the offsets of a time namespace for a container that is created, as the file timens_offsets takes them.
+	Clocks string `json:"clocks,omitempty"`
 	// Line is a restore's way from CRIU to the caller, which runc must not outlive. The stand-in takes it by LineFD.
 	Line   *os.File `json:"-"`
 	Caller int      `json:"caller,omitempty"`
@@ -277,9 +279,7 @@ func (r *Record) callRunc(o Order) error {
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // or it could finish after the container was removed
 	if o.Network == "" {
-		runtime.LockOSThread() // whose end would be that signal
-		defer runtime.UnlockOSThread()
-		return runc.Explain(cmd.Run(), log)
+		return runc.Explain(runc.WithClocks(o.Clocks, cmd.Run), log) // on one thread, whose end would be that signal
 	}
 	caller, err := unix.PidfdOpen(o.Caller, 0)
 	if err != nil {

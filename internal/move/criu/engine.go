@@ -1,0 +1,130 @@
+package criu
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"perch.example/perch/internal/move/standby"
+	"perch.example/perch/mover"
+)
+
+// This file chooses what carries a task's processes in a live move: a standby if one can, and otherwise CRIU.
+
+// EngineVariable is the variable of an agent's environment that names the first engine for the tasks which leave its host.
+//
+// With "standby", a container of one process is built on its target while it runs, which cuts its stall from about 60 ms
+// to 10. It is off until the fault scripts have passed with it. Turn it on to test or measure that engine. "criu" uses only
+// CRIU. See journal/standby.md.
+const EngineVariable = "PERCH_ENGINE"
+
+const defaultEngine = mover.CRIU
+
+func wantsStandby() error {
+	name := mover.EngineName(os.Getenv(EngineVariable))
+	if name == mover.Standby || name == "" && defaultEngine == mover.Standby {
+		return nil
+	}
+	return fmt.Errorf("the source's %s is not %s", EngineVariable, mover.Standby)
+}
+
+var standbyEngine = sync.OnceValues(standby.Open)
+
+// Warm does ahead what a process's first move by a standby would wait for.
+func Warm() {
+	if wantsStandby() == nil {
+		_, _ = standbyEngine() // A move reports the failure.
+	}
+}
+
+// A standbyHost is a [Workload] whose trees standbys can carry.
+type standbyHost interface {
+	// standbySource returns a tree's part at the source, which has changed nothing yet. Its error says why CRIU must carry the tree.
+	standbySource(tree Tree) (standbySource, error)
+	standbyTarget(tree Tree) standbyTarget
+	// checkAlone fails if the task has been joined by processes that are not to move.
+	checkAlone(t mover.Task) error
+}
+
+// refusalNoteName names the note that says why a standby has failed to carry this copy. It ends with the copy, so a task
+// is given another try at its next host.
+const refusalNoteName = "refusal"
+
+// rememberRefusal follows an aborted move.
+func (p *Pipeline) rememberRefusal(t mover.Task) {
+	if t.Fallback != "" {
+		_ = writeNote(p.workload.notePath(refusalNoteName), t.Fallback) // or else the next move meets the refusal again
+	}
+}
+
+// planStandbys returns the departures of some running trees, which the caller must close. Its error says why CRIU must
+// carry them.
+func (p *Pipeline) planStandbys(t mover.Task, trees []Tree) (all departures, err error) {
+	if err := p.checkMayUseStandbys(t, trees); err != nil {
+		return nil, err
+	}
+	for _, tree := range trees {
+		d, err := planDeparture(p.workload.(standbyHost), tree)
+		if err != nil {
+			all.close()
+			return nil, err
+		}
+		all = append(all, d)
+	}
+	return all, nil
+}
+
+func (p *Pipeline) checkMayUseStandbys(t mover.Task, trees []Tree) error {
+	if err := wantsStandby(); err != nil {
+		return err
+	}
+	if _, can := p.workload.(standbyHost); !can {
+		return errors.New("a standby cannot carry a program of `perch run`")
+	}
+	if trees[0].oldTarget {
+		return errors.New("a standby needs cluster version 0.7, which `perch upgrade finish` sets")
+	}
+	var earlier string
+	refused, err := readNote(p.workload.notePath(refusalNoteName), &earlier)
+	if err != nil {
+		return err
+	}
+	if refused {
+		return errors.New(earlier)
+	}
+	return p.inNetwork(t, checkNoLoop)
+}
+
+// checkNoLoop fails if the calling thread's namespace has a connection over loopback, whose ends would go on talking while
+// they were read.
+func checkNoLoop() error {
+	loops, err := listLoops()
+	if len(loops) > 0 {
+		return fmt.Errorf("a standby cannot carry the task's connection to its own %v", loops[0].peer)
+	}
+	return err
+}
+
+func engineFor(notStandby error) mover.Engine {
+	if notStandby != nil {
+		return mover.Engine{Name: mover.CRIU, NotStandby: notStandby.Error()}
+	}
+	return mover.Engine{Name: mover.Standby}
+}
+
+// engineStream names the engine, beside the carriers' first copy. A move that may have a host of 0.6 lacks it.
+const engineStream = carrierPrefix + "engine"
+
+func (p *Pipeline) sendEngine(out *sender) error {
+	if p.cold || p.trees[0].oldTarget {
+		return nil
+	}
+	return out.stream(engineStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(p.engine) })
+}
+
+func (p *Pipeline) receiveEngine(from io.Reader) error {
+	return json.NewDecoder(from).Decode(&p.engine)
+}

@@ -1,0 +1,224 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/part/sqlite"
+	"perch.example/perch/internal/move/standby"
+	"perch.example/perch/mover"
+)
+
+// This file has the source's half of a move by standbys. Each tree is one process, with two streams: the engine's own, and
+// one for its surroundings, which are all that it sees and that neither the engine nor a carrier takes.
+
+func standbyStream(tree Tree) string      { return carrierPrefix + "standby-" + tree.Name }
+func surroundingsStream(tree Tree) string { return carrierPrefix + "surroundings-" + tree.Name }
+
+// A standbySource is a workload's part in one tree's departure.
+type standbySource interface {
+	// streams names the standard input, output and error that the tree was given.
+	streams() [3]string
+	// begin says that a standby is to carry the tree.
+	begin() error
+	// describe reads its surroundings: once before the rounds, and again when it has been stopped.
+	describe() (surroundings, error)
+	// hold keeps the stopped tree from running even if this process dies, until the workload's Resume.
+	hold() error
+	// check fails if a tree that is held has something which would be left behind.
+	check(Tree) error
+	close()
+}
+
+// A standbyDeparture is one tree that a standby is to carry.
+type standbyDeparture struct {
+	workload standbySource
+	options  standby.SourceOptions
+	source   *standby.Source
+	// out is where the source writes, which is another stream in each part of the move.
+	out struct{ io.Writer }
+}
+
+type departures []*standbyDeparture
+
+func planDeparture(host standbyHost, tree Tree) (*standbyDeparture, error) {
+	engine, err := standbyEngine()
+	if err != nil {
+		return nil, err
+	}
+	workload, err := host.standbySource(tree)
+	if err != nil {
+		return nil, err
+	}
+	d := &standbyDeparture{workload: workload}
+	d.options = standby.SourceOptions{Streams: workload.streams(), BeforeRepair: workload.hold}
+	if err := engine.Check(tree.Root, d.options); err != nil {
+		workload.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+// thaw lets go of the processes, which run unless their workload holds them.
+func (all departures) thaw() {
+	for _, d := range all {
+		if d.source != nil {
+			d.source.Thaw()
+		}
+	}
+}
+
+func (all departures) close() {
+	for _, d := range all {
+		if d.source != nil {
+			d.source.Close()
+		}
+		d.workload.close()
+	}
+}
+
+// beginStandbys sends what the target needs to start them. It follows the carriers' first copy, since the clocks age.
+func (p *Pipeline) beginStandbys(out *sender) error {
+	for i, d := range p.departures {
+		if err := d.begin(p.trees[i], out); err != nil {
+			return mover.Fallback(err)
+		}
+	}
+	return nil
+}
+
+func (d *standbyDeparture) begin(tree Tree, out *sender) error {
+	engine, err := standbyEngine()
+	if err != nil {
+		return err
+	}
+	if err := d.sendSurroundings(tree, out); err != nil {
+		return err
+	}
+	return out.stream(standbyStream(tree), func(to io.Writer) (err error) {
+		d.out.Writer = to
+		d.source, err = engine.NewSource(tree.Root, &d.out, d.options)
+		return err
+	})
+}
+
+func (d *standbyDeparture) sendSurroundings(tree Tree, out *sender) error {
+	s, err := d.workload.describe()
+	if err != nil {
+		return err
+	}
+	if tree.still != nil {
+		if s.Databases, err = readDatabases(tree); err != nil {
+			return err
+		}
+	}
+	return out.stream(surroundingsStream(tree), s.write)
+}
+
+// copier returns what keeps the standby equal in rounds.
+func (d *standbyDeparture) copier(tree Tree) copier {
+	return copier{stream: standbyStream(tree), throttle: d.source.Throttle, round: func(ctx context.Context, to io.Writer, found func(uint64)) (bool, error) {
+		d.out.Writer = to
+		bytes, err := d.source.Round()
+		found(bytes)
+		if bytes > 0 {
+			mover.BeginRound(ctx, 0)
+		}
+		return false, mover.Fallback(err)
+	}}
+}
+
+// freezeForStandbys is the checkpoint of such a move. Once every tree has stopped, all its parts run at once.
+func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sender, sendRest func() error) error {
+	defer hurry()()
+	stamp.At("source: pause")
+	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) }); err != nil {
+		return mover.Fallback(err)
+	}
+	stamp.At("source: stopped")
+	var own, shared errgroup.Group
+	for i, d := range p.departures {
+		tree := p.trees[i]
+		own.Go(stamped("source: last round sent", func() error { return d.sendLastRound(tree, out) }))
+		own.Go(stamped("source: surroundings sent", func() error { return d.sendSurroundings(tree, out) }))
+		own.Go(stamped("source: held", func() error {
+			if err := d.workload.hold(); err != nil {
+				return err
+			}
+			return d.workload.check(tree)
+		}))
+	}
+	own.Go(stamped("source: loopback checked", func() error { return p.inNetwork(t, checkNoLoop) }))
+	shared.Go(stamped("source: carried", sendRest))
+	shared.Go(stamped("source: rules sent", func() error { return p.sendRules(t, out) }))
+	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))
+	shared.Go(stamped("source: alone", func() error { return p.workload.(standbyHost).checkAlone(t) }))
+	refusal := own.Wait()
+	return cmp.Or(shared.Wait(), mover.Fallback(refusal))
+}
+
+func stamped(event string, job func() error) func() error {
+	return func() error {
+		defer stamp.At(event)
+		return job()
+	}
+}
+
+func (p *Pipeline) departureOf(tree *Tree) *standbyDeparture {
+	for i := range p.trees {
+		if p.trees[i].Name == tree.Name {
+			return p.departures[i]
+		}
+	}
+	panic("criu: no departure has the tree " + tree.Name)
+}
+
+// stop lets the process run on for a moment whenever it is caught in the midst of SQLite's use of a file's numbers.
+func (d *standbyDeparture) stop(tree *Tree) error {
+	const tries, pause = 50, 200 * time.Microsecond
+	for try := 1; ; try++ {
+		if err := d.source.Stop(); err != nil {
+			return err
+		}
+		s, err := readStatus(tree.Root)
+		if err != nil {
+			return err
+		}
+		tree.still = []process{{pid: tree.Root, status: s}} // The engine refuses one that has a child.
+		if tree.databases == nil {
+			return nil
+		}
+		err = tree.databases.update(*tree, true)
+		_, unconnected := errors.AsType[mover.Obstacle](err)
+		if try == tries || !unconnected && !errors.Is(err, sqlite.ErrBusy) {
+			return err
+		}
+		d.source.Thaw()
+		doze(time.Duration(try) * pause)
+	}
+}
+
+func (d *standbyDeparture) sendLastRound(tree Tree, out *sender) error {
+	return out.flushable(standbyStream(tree), func(to *stream) error {
+		d.out.Writer = eager{to}
+		return d.source.Freeze()
+	})
+}
+
+// An eager stream passes on each write at once, so that the target works on one kind of state while the source reads the next.
+type eager struct{ *stream }
+
+func (e eager) Write(b []byte) (int, error) {
+	n, err := e.stream.Write(b)
+	if err != nil {
+		return n, err
+	}
+	_, err = e.flush()
+	return n, err
+}

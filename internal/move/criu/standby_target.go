@@ -1,0 +1,221 @@
+package criu
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/standby"
+	"perch.example/perch/mover"
+)
+
+// This file has the target's half of a move by standbys.
+
+// A standbyTarget is a workload's part in one tree's arrival.
+type standbyTarget interface {
+	// launch is a [standby.Launcher].
+	launch(standby.Identity) (pid int, err error)
+	// launched follows once the standby waits for its first round. No round changes the task's files meanwhile.
+	launched(ctx context.Context) error
+	// arrange gives the standby its source's surroundings: once before the rounds, and again in the freeze.
+	arrange(surroundings) error
+	// hold keeps the finished standby from running when its tracer has let go, until the workload's Resume.
+	hold() error
+	close()
+}
+
+// A standbyArrival is one tree that a standby carries.
+type standbyArrival struct {
+	workload standbyTarget
+	in       *relay
+	// ended is closed once the engine has given a standby or a failure.
+	ended   chan struct{}
+	standby *standby.Standby
+	failure error
+	pid     int
+	// pending counts the streams of the freeze that must be applied before the standby's last areas.
+	pending   sync.WaitGroup
+	unapplied error
+	databases databases
+}
+
+type arrivals []*standbyArrival
+
+// An opening is what a source sends of one tree before its rounds.
+type opening struct{ engine, surroundings bytes.Buffer }
+
+func keepIn(b *bytes.Buffer) func(io.Reader) error {
+	return func(from io.Reader) error {
+		_, err := b.ReadFrom(from)
+		return err
+	}
+}
+
+// launchStandbys starts one for each tree.
+func (p *Pipeline) launchStandbys(ctx context.Context, openings []opening) error {
+	host, can := p.workload.(standbyHost)
+	if !can {
+		return errors.New("the target cannot start a standby of such a task")
+	}
+	engine, err := standbyEngine()
+	if err != nil {
+		return err
+	}
+	var jobs errgroup.Group
+	for i, tree := range p.trees {
+		a := &standbyArrival{workload: host.standbyTarget(tree), in: newRelay(), ended: make(chan struct{})}
+		p.arrivals = append(p.arrivals, a)
+		go a.build(engine)
+		jobs.Go(func() error {
+			if err := a.receiveRounds(&openings[i].engine); err != nil {
+				return err
+			}
+			if err := a.receiveSurroundings(&openings[i].surroundings); err != nil {
+				return err
+			}
+			return a.workload.launched(ctx)
+		})
+	}
+	defer stamp.At("target: launched")
+	return jobs.Wait()
+}
+
+func (a *standbyArrival) build(engine *standby.Engine) {
+	defer close(a.ended)
+	a.standby, a.failure = engine.Receive(a.in, standby.TargetOptions{
+		Launch: func(id standby.Identity) (_ int, err error) {
+			a.pid, err = a.workload.launch(id)
+			return a.pid, err
+		},
+		AwaitFiles: func() error {
+			a.pending.Wait()
+			return a.unapplied
+		},
+	})
+}
+
+// receiveRounds returns once the standby has all that a stream brings, so no freeze begins while the target is behind.
+func (a *standbyArrival) receiveRounds(from io.Reader) error {
+	if a.in.lend(from, a.ended) {
+		return nil
+	}
+	return mover.Fallback(cmp.Or(a.failure, errors.New("the source sent its last round before the freeze")))
+}
+
+func (a *standbyArrival) receiveSurroundings(from io.Reader) error {
+	var s surroundings
+	if err := s.read(from); err != nil {
+		return err
+	}
+	a.databases = s.Databases
+	return mover.Fallback(a.workload.arrange(s))
+}
+
+// restoreStandbys is the restore of such a move.
+func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams readers) error {
+	for i, a := range p.arrivals {
+		streams[surroundingsStream(p.trees[i])] = a.receiveSurroundings
+	}
+	giveUp := p.arrivals.awaitAll(streams)
+	var jobs errgroup.Group
+	var lastRounds []*backlog
+	for i, a := range p.arrivals {
+		lastRound := newBacklog()
+		streams[standbyStream(p.trees[i])], lastRounds = lastRound.fill, append(lastRounds, lastRound)
+		jobs.Go(func() error { return a.finish(lastRound) })
+	}
+	unreceived := p.receive(state, streams)
+	stamp.At("target: received")
+	giveUp(cmp.Or(unreceived, errors.New("the source has left a stream out")))
+	for _, lastRound := range lastRounds {
+		lastRound.end()
+	}
+	unfinished := jobs.Wait()
+	if err := cmp.Or(unreceived, mover.Fallback(unfinished)); err != nil {
+		return err
+	}
+	for i, a := range p.arrivals {
+		p.trees[i].Root = a.pid
+	}
+	defer stamp.At("target: completed")
+	return p.applyRules(t)
+}
+
+// awaitAll has the standbys wait for some streams, whose readers it wraps. giveUp ends the wait for any that never began.
+func (all arrivals) awaitAll(streams readers) (giveUp func(error)) {
+	var mu sync.Mutex
+	open := map[string]bool{}
+	end := func(name string, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !open[name] {
+			return
+		}
+		delete(open, name)
+		for _, a := range all {
+			a.unapplied = cmp.Or(a.unapplied, err)
+			a.pending.Done()
+		}
+	}
+	var names []string
+	for name, read := range streams {
+		open[name], names = true, append(names, name)
+		streams[name] = func(from io.Reader) error {
+			err := read(from)
+			end(name, err)
+			stamp.At("target: applied " + name)
+			return err
+		}
+	}
+	for _, a := range all {
+		a.pending.Add(len(names))
+	}
+	return func(err error) {
+		for _, name := range names {
+			end(name, err)
+		}
+	}
+}
+
+// finish applies the last round, and leaves the standby to its workload. So the copy outlives this process.
+func (a *standbyArrival) finish(lastRound io.Reader) error {
+	if a.in.lend(lastRound, a.ended) {
+		return errors.New("the standby's last round was cut short")
+	}
+	if a.failure != nil {
+		return a.failure
+	}
+	stamp.At("target: restored")
+	ids := map[int]int{}
+	for process := range a.databases.Records {
+		ids[process] = a.pid
+	}
+	if err := a.databases.translate(ids); err != nil {
+		return err
+	}
+	if err := a.workload.hold(); err != nil {
+		return err
+	}
+	stamp.At("target: held")
+	finished := a.standby
+	a.standby = nil
+	return finished.Release()
+}
+
+// close kills the standbys that have not been finished.
+func (all arrivals) close() {
+	for _, a := range all {
+		a.in.close()
+		<-a.ended
+		if a.standby != nil {
+			_ = a.standby.Discard() // The workload's Discard follows.
+		}
+		a.workload.close()
+	}
+}

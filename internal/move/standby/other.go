@@ -1,0 +1,48 @@
+//go:build !amd64
+
+package standby
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+)
+
+// This file lets callers build for other processors. Open fails there, so nothing else in it is ever called.
+
+var errProcessor = errors.New("this host cannot use standbys: they need x86-64")
+
+// These are described where they are implemented.
+type (
+	Engine        struct{}
+	Source        struct{}
+	Standby       struct{}
+	Identity      struct{ Program string }
+	SourceOptions struct {
+		Streams      [3]string
+		BeforeRepair func() error
+	}
+	TargetOptions struct {
+		Launch     func(Identity) (int, error)
+		AwaitFiles func() error
+	}
+)
+
+func Open() (*Engine, error) { return nil, errProcessor }
+
+func (*Engine) Check(int, SourceOptions) error                           { return errProcessor }
+func (*Engine) NewSource(int, io.Writer, SourceOptions) (*Source, error) { return nil, errProcessor }
+func (*Engine) Receive(io.Reader, TargetOptions) (*Standby, error)       { return nil, errProcessor }
+
+func (*Source) Round() (uint64, error)                  { return 0, errProcessor }
+func (*Source) Throttle(context.Context, *atomic.Int64) {}
+func (*Source) Stop() error                             { return errProcessor }
+func (*Source) Thaw()                                   {}
+func (*Source) Freeze() error                           { return errProcessor }
+func (*Source) Close()                                  {}
+
+func (*Standby) Release() error { return errProcessor }
+func (*Standby) Discard() error { return errProcessor }
+
+func (Identity) ClockOffsets() (string, error) { return "", errProcessor }
