@@ -53,12 +53,13 @@ type Report struct {
 	Queues    *Queues    `json:"queues,omitempty"`
 	HostDrops node.Drops `json:"host_drops,omitempty"`
 	// SlowestHostRestart is in seconds, from a killed host's new start until it had registered.
-	SlowestHostRestart float64             `json:"slowest_host_restart_s,omitempty"`
-	Samples            []Sample            `json:"samples,omitempty"`
-	Machines           []MachineInfo       `json:"machines,omitempty"`
-	Containers         *containers.Costs   `json:"containers,omitempty"`
-	MoveCPU            *containers.MoveCPU `json:"move_cpu,omitempty"`
-	Floor              *containers.Floor   `json:"floor,omitempty"`
+	SlowestHostRestart float64                 `json:"slowest_host_restart_s,omitempty"`
+	Samples            []Sample                `json:"samples,omitempty"`
+	Machines           []machine.ClockInfo     `json:"machines,omitempty"`
+	Containers         *containers.Costs       `json:"containers,omitempty"`
+	MoveCPU            *containers.MoveCPU     `json:"move_cpu,omitempty"`
+	Floor              *containers.Floor       `json:"floor,omitempty"`
+	Workers            []containers.WorkerLoad `json:"workers,omitempty"`
 }
 
 // Step is one part of the warm-up.

@@ -103,6 +103,9 @@ func (o *outputs) write(out io.Writer, r *Report) error {
 	if len(r.HostDrops) > 0 {
 		_, _ = fmt.Fprintf(out, "hosts dropped %s\n", strings.TrimPrefix(fmt.Sprint(r.HostDrops), "map"))
 	}
+	for _, w := range r.Workers {
+		w.WriteSummary(out)
+	}
 	if r.Floor != nil {
 		r.Floor.WriteSummary(out)
 	}
@@ -188,7 +191,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 	flags.IntVar(&options.Dedicated, "dedicated", 0, "keep the first `N` workers for replicas and routers alone")
 	flags.DurationVar(&batch, "batch", 0, "wake each host process at most this often (default: 0 unless the machine is crowded)")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print the summary only")
-	cmd.AddCommand(judgeCommand(), workerCommand(), keyCommand())
+	cmd.AddCommand(judgeCommand(), workerCommand(), keyCommand(), packCommand())
 	cmd.AddCommand(machine.ChildCommands()...)
 	return cmd
 }

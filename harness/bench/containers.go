@@ -22,15 +22,16 @@ type containerFlags struct {
 
 func (f *containerFlags) add(cmd *cobra.Command, options *containers.Options) {
 	cmd.Flags().IntVar(&options.SourceCores, "source-cores", 0, "give each host that containers leave `N` cores of its own, and all else the others")
-	cmd.Flags().StringVar(&options.Perch, "node-binary", "", "run containers' nodes from this perch `file`, such as an earlier release's")
+	cmd.Flags().StringVar(&options.Perch, "node-binary", "", "run containers' nodes from this perch `file`, such as an earlier release's; workers take the one of that name from their pack")
+	cmd.Flags().StringVar((*string)(&options.Engine), "engine", "", "have agents try this `engine`, standby or criu, first for containers")
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply containers' counts, sizes and rates by this `fraction`")
 	cmd.Flags().StringVar(&f.interrupt, "interrupt", "", "kill this `node`, target or leader, while the largest container is being copied")
 }
 
 func (f *containerFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (err error) {
-	unfit, kind := []string{"scale", "interrupt", "source-cores", "node-binary"}, "without"
+	unfit, kind := []string{"scale", "interrupt", "source-cores", "node-binary", "engine"}, "without"
 	if s.Containers != nil {
-		unfit, kind = []string{"plot", "random-faults", "sample", "profile", "workers", "dedicated", "batch"}, "of"
+		unfit, kind = []string{"plot", "random-faults", "sample", "profile", "batch"}, "of"
 	}
 	switch i := slices.IndexFunc(unfit, cmd.Flags().Changed); {
 	case i >= 0:
@@ -50,10 +51,19 @@ func (f *containerFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (err er
 	return nil
 }
 
-func runContainers(ctx context.Context, s *scenario.Scenario, options Options) (*Report, error) {
+func runContainers(ctx context.Context, s *scenario.Scenario, options Options) (_ *Report, err error) {
+	if len(options.Workers) > 0 {
+		options.Containers.Workers, err = dialWorkers(ctx, options)
+		for _, w := range options.Containers.Workers {
+			defer w.Close() //nolint:errcheck // A worker's connection has nothing to report.
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	var mu sync.Mutex
 	began := time.Now()
-	options.Containers.Keep = options.Keep
+	options.Containers.Keep, options.Containers.Dedicated = options.Keep, options.Dedicated
 	result, err := containers.Run(ctx, s, options.Containers, func(format string, args ...any) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -64,5 +74,8 @@ func runContainers(ctx context.Context, s *scenario.Scenario, options Options) (
 	if err != nil {
 		return nil, err
 	}
-	return &Report{Report: result.Verdict, Containers: result.Costs, MoveCPU: result.MoveCPU, Floor: result.Floor}, nil
+	return &Report{
+		Report: result.Verdict, Containers: result.Costs, MoveCPU: result.MoveCPU, Floor: result.Floor,
+		Machines: result.Clocks, Workers: result.Workers,
+	}, nil
 }

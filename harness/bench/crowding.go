@@ -1,6 +1,10 @@
 package bench
 
-import "time"
+import (
+	"time"
+
+	"perch.example/perch/harness/judge"
+)
 
 const (
 	// A machine with more hosts than this on each core is crowded.
@@ -28,11 +32,11 @@ func (c *coordinator) crowding() (batch, round time.Duration) {
 		batch = crowdedBatch
 	} else if c.layout.TCP && c.plan.Fleet.Hosts > crowdedAboveWithTCP*cores {
 		round = crowdedBatch
-		c.report.Crowding = &Crowding{RoundMs: milliseconds(round)}
+		c.report.Crowding = &Crowding{RoundMs: judge.Millis(round)}
 		c.say("%d hosts share %s: rounds of up to %v while those are short", c.plan.Fleet.Hosts, count(cores, "core"), round)
 	}
 	if batch > 0 {
-		c.report.Crowding = &Crowding{BatchMs: milliseconds(batch)}
+		c.report.Crowding = &Crowding{BatchMs: judge.Millis(batch)}
 		c.say("%d hosts share %s: --batch %v", c.plan.Fleet.Hosts, count(cores, "core"), batch)
 	}
 	return batch, round

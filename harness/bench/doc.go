@@ -164,4 +164,7 @@
 // report's "machines" gives each clock_offset_ms, and as clock_error_ms half that round trip plus the drift over the
 // run. The top-level clock_error_ms is the sum of the two largest. It bears only on a delay whose sender changed
 // machines, and on the order of events on different machines.
+//
+// For containers, a worker also starts the tools and servers of its own machine, or of the directory that
+// "perch bench pack" made; see package containers.
 package bench

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,18 +13,8 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/faultnet"
-	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
 )
-
-// MachineInfo describes a worker's clock.
-type MachineInfo struct {
-	Address string `json:"address"`
-	// OffsetMs is how far it was ahead of the coordinator's. ErrorMs is what may remain once that is taken
-	// off: half the quickest round trip, and the drift over the run.
-	OffsetMs float64 `json:"clock_offset_ms"`
-	ErrorMs  float64 `json:"clock_error_ms"`
-}
 
 // fleet is the machines of a run, taken together.
 type fleet struct {
@@ -35,12 +22,10 @@ type fleet struct {
 	machines  []*machine.Client
 	addresses faultnet.Addresses
 	replicas  []addr.Locator
-	board     *machine.Board // the scheduler's own view of the faults
-	nodes     []nodeState    // by number
-	claim     io.Closer      // of the loopback port
-
-	offsets []history.Time
-	margins []time.Duration
+	board     *machine.Board  // the scheduler's own view of the faults
+	nodes     []nodeState     // by number
+	claim     io.Closer       // of the loopback port
+	clocks    *machine.Clocks // once the traffic has started
 }
 
 // connect reaches the machines, and completes l with their addresses.
@@ -55,7 +40,10 @@ func connect(ctx context.Context, l *layout.Layout, options Options) (_ *fleet, 
 		f.machines = []*machine.Client{machine.Local(options.Keep)}
 		l.Loopback, f.claim, err = faultnet.ClaimLoopback()
 	} else {
-		err = f.dial(ctx, options)
+		f.machines, err = dialWorkers(ctx, options)
+		for _, m := range f.machines {
+			l.Workers = append(l.Workers, m.Ports)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -67,19 +55,20 @@ func connect(ctx context.Context, l *layout.Layout, options Options) (_ *fleet, 
 	return f, err
 }
 
-func (f *fleet) dial(ctx context.Context, options Options) error {
+// dialWorkers returns those that it reached, for the caller to close, even with an error.
+func dialWorkers(ctx context.Context, options Options) (workers []*machine.Client, err error) {
 	key, err := machine.LoadKey(options.KeyFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, address := range options.Workers {
 		m, err := machine.Dial(ctx, address, key)
 		if err != nil {
-			return err
+			return workers, err
 		}
-		f.machines, f.layout.Workers = append(f.machines, m), append(f.layout.Workers, m.Ports)
+		workers = append(workers, m)
 	}
-	return nil
+	return workers, nil
 }
 
 func (f *fleet) close() (err error) {
@@ -125,7 +114,9 @@ func ask[Reply any](ctx context.Context, f *fleet, method string, args any) ([]R
 }
 
 // watch returns when a node fails by itself, or a machine is lost.
-func (f *fleet) watch(ctx context.Context) error { return f.all(ctx, "Watch", machine.None{}) }
+func (f *fleet) watch(ctx context.Context) error {
+	return f.each(ctx, func(ctx context.Context, _ int, m *machine.Client) error { return m.Watch(ctx) })
+}
 
 // prepare makes the cluster's keys, sets up every machine, and returns the scheduler's client.
 func (f *fleet) prepare(ctx context.Context, setup machine.Setup) (*client.Client, error) {
@@ -136,7 +127,7 @@ func (f *fleet) prepare(ctx context.Context, setup machine.Setup) (*client.Clien
 	if err != nil {
 		return nil, err
 	}
-	files, err := clusterFiles(keys)
+	files, err := machine.ClusterFiles(keys)
 	if err != nil {
 		return nil, err
 	}
@@ -151,56 +142,3 @@ func (f *fleet) prepare(ctx context.Context, setup machine.Setup) (*client.Clien
 	network := faultnet.New(f.board.Board, f.addresses, faultnet.Scheduler, faultnet.Conditions{}, uint64(setup.Scenario.Seed))
 	return client.New(client.Config{Cluster: keys, Network: network})
 }
-
-func clusterFiles(keys *cluster.Cluster) (_ map[string][]byte, err error) {
-	dir, err := os.MkdirTemp("", "perch-bench-keys-")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if err := keys.Write(dir); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	files := map[string][]byte{}
-	for _, e := range entries {
-		if files[e.Name()], err = os.ReadFile(filepath.Join(dir, e.Name())); err != nil {
-			return nil, err
-		}
-	}
-	return files, nil
-}
-
-// setClocks measures each machine's offset, one at a time so that the round trips do not queue.
-func (f *fleet) setClocks(ctx context.Context) error {
-	for _, m := range f.machines {
-		offset, margin, err := m.Offset(ctx)
-		if err != nil {
-			return err
-		}
-		f.offsets, f.margins = append(f.offsets, offset), append(f.margins, margin)
-	}
-	return nil
-}
-
-// checkClocks measures again, and returns the most by which two machines' corrected clocks can differ.
-func (f *fleet) checkClocks(ctx context.Context) (infos []MachineInfo, between time.Duration, err error) {
-	var worst, second time.Duration
-	for i, m := range f.machines {
-		offset, margin, err := m.Offset(ctx)
-		if err != nil {
-			return nil, 0, err
-		}
-		e := max(f.margins[i], margin+offset.Sub(f.offsets[i]).Abs())
-		worst, second = max(worst, e), max(second, min(worst, e))
-		if m.Name != "" {
-			infos = append(infos, MachineInfo{m.Name, milliseconds(time.Duration(f.offsets[i])), milliseconds(e)})
-		}
-	}
-	return infos, worst + second, nil
-}
-
-func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

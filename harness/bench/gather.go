@@ -48,13 +48,13 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 	if run.Table, err = c.readTable(ctx); err != nil {
 		c.say("the store cannot be read at the end: %v", err)
 	}
-	if c.report.Machines, run.ClockError, err = c.fleet.checkClocks(ctx); err != nil {
+	if c.report.Machines, run.ClockError, err = c.fleet.clocks.Check(ctx); err != nil {
 		return err
 	}
 	c.store.Close()
 	var mu sync.Mutex
 	return c.fleet.each(ctx, func(ctx context.Context, i int, m *machine.Client) error {
-		if err := m.Call(ctx, "Finish", c.fleet.offsets[i], nil); err != nil {
+		if err := m.Call(ctx, "Finish", c.fleet.clocks.Offsets[i], nil); err != nil {
 			return err
 		}
 		for {

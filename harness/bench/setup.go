@@ -144,9 +144,9 @@ func (c *coordinator) create(ctx context.Context, groups ...client.TaskGroup) (c
 	return created, err
 }
 
-func (c *coordinator) startClock(ctx context.Context) error {
+func (c *coordinator) startClock(ctx context.Context) (err error) {
 	c.findLeader(ctx)
-	if err := c.fleet.setClocks(ctx); err != nil {
+	if c.fleet.clocks, err = machine.CompareClocks(ctx, c.fleet.machines); err != nil {
 		return err
 	}
 	// Every host must have heard before the first message is due.
@@ -156,8 +156,8 @@ func (c *coordinator) startClock(ctx context.Context) error {
 	c.mu.Lock()
 	c.start = start
 	c.mu.Unlock()
-	err := c.fleet.each(ctx, func(ctx context.Context, i int, m *machine.Client) error {
-		return m.Call(ctx, "Begin", start+c.fleet.offsets[i], nil)
+	err = c.fleet.each(ctx, func(ctx context.Context, i int, m *machine.Client) error {
+		return m.Call(ctx, "Begin", start+c.fleet.clocks.Offsets[i], nil)
 	})
 	if late := history.Now().Sub(start); err == nil && late > 0 {
 		c.say("the last host heard of the start %v late, which counts as delay", late.Round(time.Millisecond))

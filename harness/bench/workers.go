@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/harness/bench/containers"
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
 )
@@ -24,14 +25,33 @@ func keyCommand() *cobra.Command {
 	}
 }
 
+func packCommand() *cobra.Command {
+	var releases []string
+	cmd := &cobra.Command{
+		Use:   "pack DIRECTORY",
+		Short: "Gather all that a worker needs to run containers",
+		Long: `Fills a new directory with this program, CRIU, containerd, runc, iproute2, their
+libraries, and the servers' images. Copy it to the same path on every machine, and
+run its bin/perch there.`,
+		Example: "  perch bench pack /opt/perch-bench --node-binary ./perch-0.6",
+		Args:    cobra.ExactArgs(1),
+		RunE: runE(func(cmd *cobra.Command, args []string) error {
+			return containers.Pack(cmd.Context(), args[0], releases)
+		}),
+	}
+	cmd.Flags().StringSliceVar(&releases, "node-binary", nil, "add these other perch `files`, which a run's --node-binary can then name")
+	return cmd
+}
+
 func workerCommand() *cobra.Command {
 	var listen, ports, keyFile, keep string
 	cmd := &cobra.Command{
 		Use:   "worker --listen IP:PORT --key FILE",
 		Short: "Lend this machine to runs of perch bench --workers",
 		Long: `Serves one run at a time until it is stopped. A coordinator that holds the key can
-start replicas, routers and hosts here, and kill, pause or cut those. It cannot run
-anything else. The nodes listen on the worker's own IP address, one port each.`,
+start replicas, routers, hosts and the benchmark's own containers here, and kill, pause
+or cut those. It cannot run anything else. The nodes listen on the worker's own IP
+address, one port each. Containers need root, and the programs of perch bench pack.`,
 		Example: "  perch bench worker --listen 192.0.2.7:7399 --key bench.key",
 		Args:    cobra.NoArgs,
 		RunE: runE(func(cmd *cobra.Command, _ []string) error {
@@ -39,7 +59,7 @@ anything else. The nodes listen on the worker's own IP address, one port each.`,
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
-			w := machine.Worker{Keep: keep, Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+			w := machine.Worker{Keep: keep, Guest: containers.NewGuest, Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 			if w.Ports, err = parsePorts(at.AddrPort(), ports); err != nil {
 				return fmt.Errorf("--ports: %w", err)
 			}

@@ -18,13 +18,13 @@ type Distribution struct {
 	Max  float64 `json:"max"`
 }
 
-// millis converts to the report's unit, to the microsecond.
-func millis(d time.Duration) float64 { return float64(d.Round(time.Microsecond).Microseconds()) / 1000 }
+// Millis converts to the report's unit, to the microsecond.
+func Millis(d time.Duration) float64 { return float64(d.Round(time.Microsecond).Microseconds()) / 1000 }
 
 func sortedMillis(samples []time.Duration) []float64 {
 	ms := make([]float64, len(samples))
 	for i, d := range samples {
-		ms[i] = millis(d)
+		ms[i] = Millis(d)
 	}
 	slices.Sort(ms)
 	return ms

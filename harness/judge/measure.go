@@ -17,7 +17,7 @@ func (e *evidence) measure() *Report {
 		Scenario:     e.plan.Name,
 		Seed:         e.plan.Seed,
 		WarmupS:      seconds(e.run.Warmup),
-		ClockErrorMS: millis(e.run.ClockError),
+		ClockErrorMS: Millis(e.run.ClockError),
 		Fleet:        FleetCounts{e.plan.Fleet.Hosts, usage.Processes, e.plan.Fleet.Tasks, usage.CacheEntriesPerHost},
 		Load:         usage.Load,
 		CPU:          usage.CPU,
@@ -179,10 +179,10 @@ func (e *evidence) tell(s sample) Stall {
 		if t == 0 {
 			return nil
 		}
-		return new(millis(t.Sub(m.Asked)))
+		return new(Millis(t.Sub(m.Asked)))
 	}
 	return Stall{
-		MS: millis(s.length), Group: e.plan.Group(s.stream.slot).Name,
+		MS: Millis(s.length), Group: e.plan.Group(s.stream.slot).Name,
 		Stream: s.stream.slot.Index, Generation: s.stream.generation, Message: s.stream.firstSeq + s.index,
 		Move: m.ID, StartS: seconds(m.Asked.Sub(e.run.Start)), MovedEnd: [...]string{"sender", "receiver"}[s.end],
 		Task: m.Task, From: m.From, To: m.To, Peer: peer.id, PeerHost: peer.hostAt(msg.due),

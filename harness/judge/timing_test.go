@@ -28,7 +28,7 @@ func TestStallWindow(t *testing.T) {
 			w.traffic(current, held(c.from, c.until))
 			want := 1.0
 			if c.counts {
-				want = millis(c.until + ms - w.due(c.from, c.until)[0])
+				want = Millis(c.until + ms - w.due(c.from, c.until)[0])
 			}
 			if r := w.expect(Violations{}); r.Stall.N != 1 || r.Stall.Max != want || r.Quiet.N != 0 {
 				t.Errorf("stall = %+v, want one of %v; quiet = %+v", r.Stall, want, r.Quiet)
@@ -129,7 +129,7 @@ traffic:
 						afterEnd = afterEnd || at(due) > m.Answered
 					}
 					if longest != unmeasured {
-						want = append(want, millis(longest))
+						want = append(want, Millis(longest))
 					}
 				}
 			}

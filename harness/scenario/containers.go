@@ -58,6 +58,11 @@ const (
 	SQLite       Program = "sqlite"
 )
 
+// Programs has them all.
+var Programs = []Program{Redis, DurableRedis, Memcached, JVM, NodeJS, SQLite}
+
+var parseProgram = oneOf(Programs...)
+
 // A ContainerGroup is a set of like containers.
 type ContainerGroup struct {
 	Name        string
@@ -70,6 +75,8 @@ type ContainerGroup struct {
 }
 
 var containerName = regexp.MustCompile(`^[a-z][a-z0-9]*(-[a-z0-9]+)*$`)
+
+func isContainerName(name string) bool { return len(name) <= 32 && containerName.MatchString(name) }
 
 func size(lo, hi uint64) parser[int] {
 	return func(text string) (int, error) {
@@ -106,14 +113,14 @@ func (s *Scenario) readContainers(top section) {
 			"name", "program", "count", "data", "volume", "connections", "rate").require("name", "program", "count", "data", "rate")
 		g := ContainerGroup{
 			Name:        get(group, "name", "", word),
-			Program:     get(group, "program", Redis, oneOf(Redis, DurableRedis, Memcached, JVM, NodeJS, SQLite)),
+			Program:     get(group, "program", Redis, parseProgram),
 			Count:       get(group, "count", 1, integer(1, maxContainers)),
 			Data:        get(group, "data", Range[int]{}, rangeOf(size(minData, maxData))),
 			Volume:      get(group, "volume", Range[int]{}, rangeOf(size(0, maxData))),
 			Connections: get(group, "connections", 4, integer(1, maxConnections)),
 			Rate:        get(group, "rate", 1, rate),
 		}
-		if len(g.Name) > 32 || !containerName.MatchString(g.Name) {
+		if !isContainerName(g.Name) {
 			group.fail("name", "want up to 32 small letters, digits and dashes")
 		} else if slices.ContainsFunc(c.Groups, func(other ContainerGroup) bool { return other.Name == g.Name }) {
 			group.fail("name", "another group is already called %q", g.Name)
@@ -132,16 +139,55 @@ func (s *Scenario) readContainers(top section) {
 	case top.has("moves") || s.Network != (Network{Delay: s.Network.Delay}):
 		top.fail("containers", "they take no moves, and of network only delay")
 	}
-	drained := false
+	s.checkContainerEvents(top)
+}
+
+// checkContainerEvents admits only kills that leave the store a majority, and every container its source.
+func (s *Scenario) checkContainerEvents(top section) {
+	rack, drains, leaders := s.Containers.Rack, 0, 0
 	for _, e := range s.Events {
-		if e.Hog != nil {
-			continue
+		switch {
+		case e.Hog != nil:
+		case e.Kill != nil:
+			nodes := e.Kill.Nodes
+			if nodes.Kind == StoreLeader {
+				leaders++
+			}
+			isTarget := nodes.Kind == OneHost && s.Fleet.RackOf(nodes.N) != rack
+			if e.Kill.Restart || !isTarget && nodes.Kind != StoreLeader && nodes.Kind != OneRouter {
+				top.failAt(e.Line, "containers take a kill of store:leader, router:N or a host:N outside rack %d, with no restart", rack)
+			}
+			if 2*leaders >= s.Fleet.StoreReplicas {
+				top.failAt(e.Line, "this kill would leave the store without a majority, and containers take no restart")
+			}
+		case drains == 0 && e.Drain != nil && e.Drain.Rack == rack && e.Drain.Then != ThenReuse:
+			drains++
+		default:
+			top.failAt(e.Line, "containers take one event besides hog and kill: a drain of rack %d, then keep or kill", rack)
 		}
-		if d := e.Drain; drained || d == nil || d.Rack != c.Rack || d.Then == ThenReuse {
-			top.failAt(e.Line, "containers take one event besides hog: a drain of rack %d, then keep or kill", c.Rack)
-		}
-		drained = true
 	}
+}
+
+// CheckReceived is for a scenario of containers that was not parsed here. Its names become paths and the arguments of
+// programs, and its counts become processes.
+func (s *Scenario) CheckReceived() error {
+	c, f := s.Containers, s.Fleet
+	if c == nil || f.HostsPerRack < 1 || c.Rack < 0 || c.Rack >= f.Racks() {
+		return errors.New("the scenario has no rack of containers")
+	}
+	counts := []int{f.Hosts, c.ClientHosts, f.StoreReplicas, f.Routers}
+	if slices.Min(counts) < 0 || slices.Max(counts) > maxMachines || c.ClientHosts == 0 {
+		return fmt.Errorf("the scenario needs a client host, and at most %d nodes", maxMachines)
+	}
+	for _, g := range c.Groups {
+		if _, err := parseProgram(string(g.Program)); err != nil || !isContainerName(g.Name) {
+			return fmt.Errorf("%q of the program %q is not a group of containers", g.Name, g.Program)
+		}
+		if g.Count < 1 || g.Count > maxContainers || g.Connections < 1 || g.Connections > maxConnections || g.Data.Min < minData {
+			return fmt.Errorf("the group %s has an impossible count or size", g.Name)
+		}
+	}
+	return nil
 }
 
 func (c *Containers) count() (n int) {

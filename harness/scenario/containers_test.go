@@ -52,6 +52,9 @@ func TestMistakesAboutContainersAreNamed(t *testing.T) {
 		{"name: jvm", "name: ../jvm", "small letters"}, {"name: jvm", "name: node", "already"}, {"then: kill", "then: reuse", "one event"},
 		{"traffic: {zipf: 1.0}", "network: {loss: 0.1}", "of network only delay"}, {"program: jvm", "program: sh", "want"},
 		{"traffic: {zipf: 1.0}", "moves: {state: 1}", "no moves"}, {"events:", "events:\n  - {at: 1s, drain: {rack: 0}}", "one event"},
+		{"events:", "events:\n  - {at: 1s, kill: {nodes: host:1}}", "outside rack 0"},
+		{"events:", "events:\n  - {at: 1s, kill: {nodes: router:0, restart_after: 1s}}", "no restart"},
+		{"events:", "events:\n  - {at: 1s, kill: {nodes: store:leader}}\n  - {at: 9s, kill: {nodes: store:leader}}", "without a majority"},
 	} {
 		if _, err := Parse([]byte(strings.Replace(string(text), c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gave %v", c[1], err)

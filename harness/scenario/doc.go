@@ -81,8 +81,9 @@
 //
 // # Containers
 //
-// With "containers", the tasks are real programs under containerd, which keep values of 1,000 bytes. The events are "hog"
-// and one drain of their rack, and of "network" they take only "delay".
+// With "containers", the tasks are real programs under containerd, which keep values of 1,000 bytes. The events are "hog",
+// one drain of their rack, and "kill" of "store:leader", a "router:N" or a "host:N" outside that rack, with no restart.
+// A killed host is declared off 5 s later. Of "network" they take only "delay".
 // "duration" is the drain's limit, and "traffic.zipf" skews the writes among containers and keys.
 //
 //   - "rack" (default 0): Where they start.

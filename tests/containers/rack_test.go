@@ -16,6 +16,13 @@ import (
 
 // playRack drains one of some hosts, and fails if anything was lost.
 func playRack(t *testing.T, fleet, containers string, programs ...string) *bench.Report {
+	scenario := fmt.Sprintf("{duration: 6m, fleet: {hosts_per_rack: 1, routers: 1, %s}, traffic: {zipf: 1}, containers: {after: 1s, %s}, events: [{at: 0s, drain: {rack: 0, then: kill, when: drained}}]}",
+		fleet, containers)
+	return playScenario(t, scenario, `exec "$0" bench rack.yaml --report report.json`, programs...)
+}
+
+// playScenario runs a script that plays rack.yaml into report.json, and fails if anything was lost. $0 is perch.
+func playScenario(t *testing.T, scenario, script string, programs ...string) *bench.Report {
 	need(t)
 	for _, program := range append(programs, "tc") {
 		if _, err := exec.LookPath(program); err != nil {
@@ -24,14 +31,12 @@ func playRack(t *testing.T, fleet, containers string, programs ...string) *bench
 	}
 	t.Parallel()
 	dir := t.TempDir()
-	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), fmt.Appendf(nil,
-		"{duration: 6m, fleet: {hosts_per_rack: 1, routers: 1, %s}, traffic: {zipf: 1}, containers: {after: 1s, %s}, events: [{at: 0s, drain: {rack: 0, then: kill, when: drained}}]}",
-		fleet, containers), 0o600))
+	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), []byte(scenario), 0o600))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*hung)
 	defer cancel()
 	// Its disks are in memory, since syncing the images would hold up other tests' stores.
-	cmd := exec.CommandContext(ctx, "unshare", "--mount", "sh", "-ec",
-		`mkdir disks; mount -t tmpfs tmpfs disks; TMPDIR=$PWD/disks exec "$0" bench rack.yaml --report report.json`, binary.Path)
+	cmd := exec.CommandContext(ctx, "unshare", "--mount", "--net", "sh", "-ec",
+		"mkdir disks; mount -t tmpfs tmpfs disks; export TMPDIR=$PWD/disks\n"+script, binary.Path)
 	cmd.Dir, cmd.Cancel = dir, func() error { return cmd.Process.Signal(os.Interrupt) }
 	out, failure := cmd.CombinedOutput()
 	text, _ := os.ReadFile(filepath.Join(dir, "report.json"))
@@ -68,6 +73,38 @@ func TestTheBenchmarkKillsInMidCopy(t *testing.T) {
 				t.Errorf("the moves were %+v", r.Moves)
 			}
 		})
+	}
+}
+
+// Three workers hold two sources, two targets and all else, on a network of ordinary packets. A target is lost before
+// the drain, and the leader and a router as it starts.
+func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
+	r := playScenario(t, `{duration: 6m, fleet: {hosts: 4, hosts_per_rack: 2, tasks: 2, routers: 2}, traffic: {zipf: 1},
+		containers: {after: 1s, client_hosts: 2, groups: [{name: db, program: redis-aof, count: 2, data: 2MiB, volume: 1MiB, rate: 50}]},
+		events: [{at: 1s, drain: {rack: 0, then: kill, when: drained}}, {at: 0s, hog: {loops: 1, for: 100ms}},
+			{at: 1s, kill: {nodes: "store:leader"}}, {at: 1s, kill: {nodes: "router:0"}}, {at: 0s, kill: {nodes: "host:3"}}]}`,
+		`ip link set lo up mtu 1500; "$0" bench key key
+		for n in 2 3 4; do
+			mkfifo log$n
+			setpriv --pdeathsig TERM "$0" bench worker --listen 127.0.0.$n:7399 --key key 2>log$n & workers="$workers $!"
+			eval "exec $((n+1))<log$n"; read listening <&$((n+1))
+		done
+		trap 'kill $workers; wait' EXIT
+		"$0" bench rack.yaml --report report.json --key key --workers 127.0.0.2:7399,127.0.0.3:7399,127.0.0.4:7399`,
+		"redis-server", "bridge", "setpriv")
+	var placed []string
+	for _, w := range r.Workers {
+		placed = append(placed, fmt.Sprint(w.MTU, w.Nodes[len(w.Nodes)-2:]))
+	}
+	if got := fmt.Sprint(placed); got != "[1450 [host-0 host-1] 1450 [host-2 host-3] 1450 [client-0 client-1]]" || len(r.Machines) != 3 {
+		t.Errorf("the workers had %s, and the clocks %+v", got, r.Machines)
+	}
+	c := r.Containers
+	if len(c.Moves) != 2 || c.Moves[0].To != "host-2" || c.Moves[1].To != "host-2" || r.Stall.N < 8 || r.Streams.Excused > 0 {
+		t.Errorf("the moves were %+v, the stalls %+v, and the streams %+v", c.Moves, r.Stall, r.Streams)
+	}
+	if c.SentBytes < 2*3<<20 || c.SourceWork.Execs == 0 || c.TargetWork.Execs == 0 || r.MoveCPU == nil || r.Floor.ClientLate.N == 0 {
+		t.Errorf("it measured %+v, %+v and %+v", c, r.MoveCPU, r.Floor)
 	}
 }
 

@@ -2,13 +2,9 @@ package containers
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"runtime"
+	"maps"
 	"slices"
-	"strings"
-	"sync"
 
 	"perch.example/perch/client"
 )
@@ -17,16 +13,21 @@ import (
 const maxExamples = 12
 
 func (r *run) violation(kind *int, n int, format string, args ...any) {
-	if *kind += n; n > 0 && len(r.report.Examples) < maxExamples {
+	*kind += n
+	if n > 0 && len(r.report.Examples) < maxExamples {
 		r.report.Examples = append(r.report.Examples, fmt.Sprintf(format, args...))
 	}
 }
 
-// check finds every container, and reads all its values and files.
+// check finds every container, and has all its values and files read.
 func (r *run) check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, hung)
 	defer cancel()
 	running, err := r.running(ctx)
+	if err != nil {
+		return err
+	}
+	stored, err := r.readStore(ctx)
 	if err != nil {
 		return err
 	}
@@ -35,91 +36,90 @@ func (r *run) check(ctx context.Context) error {
 		r.report.DrainsIncomplete++
 		r.violation(&v.Unfinished, 1, "the drain did not end: %v", r.drain.failure)
 	}
-	var found []*container
-	for _, c := range r.containers {
-		task, err := r.store.GetTask(ctx, c.id)
-		if err != nil {
-			return err
-		} else if c.history, err = r.store.TaskHistory(ctx, c.id); err != nil {
-			return err
-		}
-		hosts := running[c.Name]
-		c.died = len(hosts) == 0 && r.diedWithVictim(c)
-		whole := r.checkStreams(c)
+	r.noteLateKills()
+	audits := make([][]audit, len(r.parts))
+	for _, t := range r.tasks {
+		hosts, want := running[t.Name], stored[t.Index]
+		t.died = len(hosts) == 0 && r.diedWithVictim(t)
+		whole := r.checkStreams(t)
 		switch {
 		case len(hosts) > 1:
-			r.violation(&v.TwoCopies, 1, "%s runs on %v", c.Name, hosts)
-		case c.died:
-		case !slices.Equal(hosts, []string{task.Host}):
-			r.violation(&v.TaskLost, 1, "%s runs on %v, and the store has it %s on %q", c.Name, hosts, task.State, task.Host)
+			r.violation(&v.TwoCopies, 1, "%s runs on %v", t.Name, hosts)
+		case t.died:
+		case !slices.Equal(hosts, []string{want.Host}):
+			r.violation(&v.TaskLost, 1, "%s runs on %v, and the store has it %s on %q", t.Name, hosts, want.State, want.Host)
 		case whole: // or nobody knows what it must hold
-			found = append(found, c)
+			site := r.layout.named[want.Host].site
+			audits[site] = append(audits[site], t.auditOn(want.Host))
 		}
 	}
-	var mu sync.Mutex
-	return each(ctx, runtime.NumCPU(), found, func(ctx context.Context, c *container) error {
-		if err := c.check(ctx, r.named(running[c.Name][0])); err != nil {
-			mu.Lock()
-			defer mu.Unlock()
-			r.violation(&v.BadState, 1, "%s: %v", c.Name, err)
-		}
-		return ctx.Err()
-	})
+	findings, err := opCheck.onEach(ctx, r.parts, func(p part) []audit { return audits[p.index] })
+	for _, finding := range slices.Concat(findings...) {
+		r.violation(&v.BadState, 1, "%s", finding)
+	}
+	return err
 }
 
-// running asks each host's containerd, and returns the hosts of each container.
+func (t *task) auditOn(host string) audit {
+	a := audit{Container: t.Index, ID: t.id, Host: host}
+	for _, s := range t.streams {
+		a.Writes = append(a.Writes, s.Scheduled)
+	}
+	return a
+}
+
+// running returns the hosts on which each container runs, by its name.
 func (r *run) running(ctx context.Context) (map[string][]string, error) {
+	lists, err := collect(ctx, opListContainers, r.parts, none{})
 	hosts := map[string][]string{}
-	for _, m := range r.hosts {
-		if m.off.Load() {
-			continue
-		}
-		list, err := m.Run(ctx, "ctr", "task", "list")
-		if err != nil {
-			return nil, err
-		}
-		for line := range strings.Lines(list) {
-			if fields := strings.Fields(line); slices.Contains(fields, "RUNNING") {
-				hosts[fields[0]] = append(hosts[fields[0]], m.name)
-			}
+	for _, host := range slices.Sorted(maps.Keys(lists)) {
+		for _, name := range lists[host] {
+			hosts[name] = append(hosts[name], host)
 		}
 	}
-	return hosts, nil
+	return hosts, err
 }
 
-// diedWithVictim reports whether a container may have been given to the target that was killed. One that took a write
+// readStore gives each task its history, and returns what the store says of each now.
+func (r *run) readStore(ctx context.Context) ([]client.Task, error) {
+	const atOnce = 16
+	stored := make([]client.Task, len(r.tasks))
+	err := each(ctx, atOnce, r.tasks, func(ctx context.Context, t *task) (err error) {
+		if stored[t.Index], err = r.store.GetTask(ctx, t.id); err != nil {
+			return err
+		}
+		t.history, err = r.store.TaskHistory(ctx, t.id)
+		return err
+	})
+	return stored, err
+}
+
+// diedWithVictim reports whether a container may have been given to a target that was killed. One that took a write
 // afterwards was not.
-func (r *run) diedWithVictim(c *container) bool {
-	if r.drain.victim == nil || len(c.moves) == 0 {
+func (r *run) diedWithVictim(t *task) bool {
+	if len(t.moves) == 0 {
 		return false
 	}
-	last := c.moves[len(c.moves)-1]
-	return last.To == r.drain.victim.name && last.Outcome != client.Aborted && !slices.ContainsFunc(c.streams, func(s *stream) bool {
-		return len(s.answered) > 0 && s.answered[len(s.answered)-1].due > r.drain.struck
+	last := t.moves[len(t.moves)-1]
+	struck, killed := r.struck[last.To]
+	return killed && last.Outcome != client.Aborted && !slices.ContainsFunc(t.streams, func(s streamLog) bool {
+		return len(s.Answered) > 0 && s.Answered[len(s.Answered)-1].Due > struck
 	})
 }
 
 // checkStreams reports whether every write was answered.
-func (r *run) checkStreams(c *container) (whole bool) {
+func (r *run) checkStreams(t *task) (whole bool) {
 	v := &r.report.Violations
-	for _, s := range c.streams {
+	for _, s := range t.streams {
 		switch {
-		case errors.Is(s.failure, errWrong):
-			r.violation(&v.BadState, 1, "%s gave %v", c.Name, s.failure)
-		case s.failure == nil || c.died:
-		case errors.Is(s.failure, net.ErrClosed):
-			r.violation(&v.Lost, s.scheduled-len(s.answered), "%s stopped answering", c.Name)
+		case s.Ending == wrongAnswer:
+			r.violation(&v.BadState, 1, "%s gave %s", t.Name, s.Failure)
+		case s.Ending == allAnswered || t.died:
+		case s.Ending == stoppedAnswering:
+			r.violation(&v.Lost, s.Scheduled-len(s.Answered), "%s stopped answering", t.Name)
 		default:
-			r.violation(&v.Reset, 1, "a connection to %s broke: %v", c.Name, s.failure)
+			r.violation(&v.Reset, 1, "a connection to %s broke: %s", t.Name, s.Failure)
 		}
 	}
-	return !slices.ContainsFunc(c.streams, func(s *stream) bool { return s.failure != nil })
-}
-
-func (c *container) check(ctx context.Context, m *machine) error {
-	conn, err := c.dialInside(ctx, m)
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.sweep(ctx, conn, c.get, c.got), c.checkVolume(m.Path(c.volumePath())))
+	return !slices.ContainsFunc(t.streams, func(s streamLog) bool { return s.Ending != allAnswered })
 }

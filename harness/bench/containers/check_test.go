@@ -57,13 +57,18 @@ func (f *fake) dial() net.Conn {
 	return theirs
 }
 
-// played fills a fake, and sends it some hundreds of writes.
-func played(t *testing.T, forgetful bool) (*container, *fake) {
+// only returns the one container of a group.
+func only(t *testing.T, group string) *container {
 	s, err := scenario.Parse([]byte(`{duration: 1h, fleet: {hosts: 1, tasks: 1}, traffic: {zipf: 1},
-  containers: {groups: [{name: db, program: node, count: 1, data: 1MiB, volume: 100KiB, connections: 1, rate: 100000}]}}`))
+  containers: {groups: [{name: db, program: node, count: 1, data: 1100000, ` + group + `}]}}`))
 	must(t, err)
 	plan := scenario.NewPlan(s)
-	c := &container{Container: plan.AllContainers()[0], program: &program{dialect: plain, log: "log"}, versions: make([]uint32, 1100)}
+	return newContainer(plan, plan.AllContainers()[0])
+}
+
+// played fills a fake, and sends it some hundreds of writes.
+func played(t *testing.T, forgetful bool) (*stream, *fake) {
+	c := only(t, "volume: 100KiB, connections: 1, rate: 100000")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	f := &fake{values: map[string][]byte{}}
@@ -73,11 +78,11 @@ func played(t *testing.T, forgetful bool) (*container, *fake) {
 		}
 		return !forgetful
 	}
-	must(t, c.sweep(ctx, f.dial(), c.put, c.stored))
-	c.streams = []*stream{{container: c, conn: closing{f.dial(), stop}}}
-	c.streams[0].play(ctx, plan, time.Now(), func() time.Duration { return 0 })
-	must(t, c.streams[0].conn.Close())
-	return c, f
+	must(t, c.sweep(ctx, f.dial(), make([]uint32, c.keys()), c.put, c.stored))
+	s := &stream{container: c, conn: closing{f.dial(), stop}}
+	s.play(ctx, time.Now(), func() time.Duration { return 0 })
+	must(t, s.conn.Close())
+	return s, f
 }
 
 type closing struct {
@@ -91,17 +96,25 @@ func (c closing) Close() error {
 }
 
 func TestALostWriteIsFoundByTheNext(t *testing.T) {
-	c, _ := played(t, true)
-	if r := new(run); r.checkStreams(c) || r.report.Violations.BadState != 1 {
+	s, _ := played(t, true)
+	if r := new(run); r.checkStreams(&task{streams: []streamLog{s.streamLog}}) || r.report.Violations.BadState != 1 {
 		t.Errorf("got %+v", r.report.Verdict)
 	}
 }
 
 func TestAnyWrongValueOrFileIsFound(t *testing.T) {
-	c, f := played(t, false)
-	must(t, errors.Join(c.streams[0].failure, c.sweep(t.Context(), f.dial(), c.get, c.got)))
+	s, f := played(t, false)
+	if s.Ending != allAnswered {
+		t.Fatal(s.Failure)
+	}
+	c := s.container
+	want := c.contentsAfter([]int{s.Scheduled})
+	must(t, c.sweep(t.Context(), f.dial(), want.versions, c.get, c.got))
+	if err := c.sweep(t.Context(), f.dial(), c.contentsAfter([]int{s.Scheduled + 1}).versions, c.get, c.got); !errors.Is(err, errWrong) {
+		t.Error("the loss of the last write gave", err)
+	}
 	f.values["1000001099"][valueSize-1]++
-	if err := c.sweep(t.Context(), f.dial(), c.get, c.got); !errors.Is(err, errWrong) {
+	if err := c.sweep(t.Context(), f.dial(), want.versions, c.get, c.got); !errors.Is(err, errWrong) {
 		t.Error("a changed value gave", err)
 	}
 	const size = 11 + valueSize
@@ -114,7 +127,7 @@ func TestAnyWrongValueOrFileIsFound(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		must(t, errors.Join(c.makeVolume(dir), os.WriteFile(filepath.Join(dir, "log"), f.log, 0o600), os.WriteFile(filepath.Join(dir, change.file), change.content, 0o600)))
-		if err := c.checkVolume(dir); (err == nil) != (name == "nothing") {
+		if err := c.checkVolume(dir, want.logged); (err == nil) != (name == "nothing") {
 			t.Errorf("%s gave %v", name, err)
 		}
 	}
@@ -128,22 +141,22 @@ func TestAStallHasTheWritesThatItsMoveAnswersFor(t *testing.T) {
 		3 * s: {{20 * s, 21 * s}, {21 * s, 24 * s}},
 		4 * s: {{50 * s, 54 * s}, {51 * s, 60 * s}},
 	} {
-		if got := (&stream{answered: writes}).stall(m).delay(); got != want {
+		if got := (streamLog{Answered: writes}).stall(m).delay(); got != want {
 			t.Errorf("%v gave %v, want %v", writes, got, want)
 		}
 	}
 }
 
 func TestOnlyAContainerThatTheVictimMayHaveHadIsExcused(t *testing.T) {
-	r := &run{drain: drain{victim: &machine{name: "b"}, struck: 10}}
+	r := &run{struck: map[string]time.Duration{"b": 10}}
 	for _, c := range []struct {
 		to      string
 		outcome client.Outcome
 		due     time.Duration
 		want    bool
 	}{{"b", client.Committed, 9, true}, {"b", client.Lost, 9, true}, {"b", client.Lost, 11, false}, {"b", client.Aborted, 9, false}, {"c", client.Committed, 9, false}} {
-		got := r.diedWithVictim(&container{
-			moves: []*move{{MoveEnded: client.MoveEnded{To: c.to, Outcome: c.outcome}}}, streams: []*stream{{answered: []write{{c.due, 12}}}},
+		got := r.diedWithVictim(&task{
+			moves: []*move{{MoveEnded: client.MoveEnded{To: c.to, Outcome: c.outcome}}}, streams: []streamLog{{Answered: []write{{c.due, 12}}}},
 		})
 		if got != c.want {
 			t.Errorf("%+v gave %v", c, got)

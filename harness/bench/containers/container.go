@@ -5,82 +5,149 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"net/netip"
-	"strings"
-	"sync/atomic"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/task/records"
 )
 
-// A container is one that runs, and what it must hold.
+// A container is one of the plan's, as every site knows it. All that it must hold follows from its seed.
 type container struct {
 	scenario.Container
 	*program
-	seed     uint64
-	id       addr.ID
-	versions []uint32      // by key. Each belongs to one stream.
-	logged   atomic.Uint64 // the sum of the checksums that its log must have
-	streams  []*stream
-	// memory and disk are the bytes that it took before the drain.
-	memory, disk uint64
-	moves        []*move
-	history      client.History
-	died         bool // with a host that the scenario killed
+	plan *scenario.Plan
+	seed uint64
 }
 
-// start runs the container, and gives every key its first value.
-func (c *container) start(ctx context.Context, s *site) (err error) {
-	m := s.hosts[c.Host]
-	if err := c.makeVolume(m.Path(c.volumePath())); err != nil {
-		return err
-	} else if c.id, err = m.Attach(ctx, s.keys, c.Name); err != nil {
-		return err
+func newContainer(plan *scenario.Plan, planned scenario.Container) *container {
+	return &container{planned, programs[planned.Group.Program], plan, plan.Rand("values", planned.Index).Uint64()}
+}
+
+func (c *container) keys() int      { return c.Data / valueSize }
+func (c *container) cgroup() string { return cgroupParent + "/" + c.Name }
+
+// cgroupParent is containerd's default namespace, in which each container has a cgroup of its name.
+const cgroupParent = "default"
+
+// writes yields those of a connection without end: when each is due, and the value that it replaces. A connection's keys
+// are those that leave its number as the remainder, so no two write to one.
+func (c *container) writes(connection int) iter.Seq2[time.Duration, value] {
+	return func(yield func(time.Duration, value) bool) {
+		connections := c.Group.Connections
+		versions := make([]uint32, c.keys()/connections)
+		for n, due := 0, time.Duration(0); ; n++ {
+			gap, own := c.plan.Write(c.Container, connection, len(versions), n)
+			due += gap
+			if !yield(due, value{c.seed, own*connections + connection, versions[own]}) {
+				return
+			}
+			versions[own]++
+		}
 	}
-	command := strings.Fields(fmt.Sprintf(`ctr run --detach --runc-binary perch-runc --seccomp --rlimit-nofile 4096 --log-uri file:///var/log/%[1]s
-		--with-ns network:/run/netns/%[1]s --mount type=bind,src=%s,dst=/data,options=rbind:rw %s %[1]s`, c.Name, c.volumePath(), imageOf(c.Group.Program)))
-	if _, err := m.Run(ctx, append(command, c.command(c.Data)...)...); err != nil {
-		return err
+}
+
+// contents are what a container must hold.
+type contents struct {
+	versions []uint32 // by key
+	logged   uint64   // the sum of the checksums that its log must have
+}
+
+// contentsAfter returns them for when each connection has made so many writes.
+func (c *container) contentsAfter(writes []int) contents {
+	want := contents{versions: make([]uint32, c.keys())}
+	var request []byte
+	log := func(v value) {
+		if c.log != "" {
+			request = v.in(request[:0], c.put)
+			want.logged += checksum(request)
+		}
+	}
+	if c.logsFill {
+		for key := range want.versions {
+			log(value{c.seed, key, 0})
+		}
+	}
+	for connection, left := range writes {
+		for _, old := range c.writes(connection) {
+			if left <= 0 {
+				break
+			}
+			left--
+			want.versions[old.key] = old.next().version
+			log(old.next())
+		}
+	}
+	return want
+}
+
+// startingHere returns the containers whose sources the site has.
+func (s *site) startingHere() []*container {
+	return slices.DeleteFunc(slices.Clone(s.containers), func(c *container) bool { return s.layout.hosts[c.Host].site != s.Site })
+}
+
+func (s *site) sourceOf(c *container) *machine { return s.machineOf(s.layout.hosts[c.Host]) }
+
+// fill starts the site's containers, gives every key its first value, and returns their addresses by their numbers.
+func (s *site) fill(ctx context.Context, _ none) (map[int]addr.ID, error) {
+	var mu sync.Mutex
+	ids := map[int]addr.ID{}
+	err := each(ctx, runtime.NumCPU(), s.startingHere(), func(ctx context.Context, c *container) error {
+		m := s.sourceOf(c)
+		id, err := s.startContainer(ctx, m, c)
+		if err != nil {
+			return fmt.Errorf("%w; its output ends: %s", err, m.lastWords("var/log/"+c.Name))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		ids[c.Index] = id
+		return nil
+	})
+	return ids, err
+}
+
+func (s *site) startContainer(ctx context.Context, m *machine, c *container) (addr.ID, error) {
+	if err := c.makeVolume(m.Path(c.volumePath())); err != nil {
+		return 0, err
+	}
+	id, err := m.Attach(ctx, s.keys, c.Name)
+	if err != nil {
+		return 0, err
+	}
+	command := words(`ctr run --detach --runc-binary perch-runc --seccomp --rlimit-nofile 4096 --log-uri file:///var/log/%[1]s
+		--with-ns network:/run/netns/%[1]s --mount type=bind,src=%s,dst=/data,options=rbind:rw %s %[1]s`, c.Name, c.volumePath(), imageName(c.Group.Program))
+	if _, err := m.Run(ctx, slices.Concat(command, []string{s.images[c.Group.Program].Executable}, c.arguments(c.Data))...); err != nil {
+		return 0, err
 	}
 	var conn net.Conn
 	_ = sandbox.Until(ctx, "it listens, or has ended", func() bool {
-		conn, err = c.dialInside(ctx, m)
+		conn, err = m.dialInside(ctx, id)
 		return err == nil || !m.populated(c.cgroup())
 	})
 	if err != nil {
-		return fmt.Errorf("%s does not listen: %w", c.Name, err)
+		return 0, fmt.Errorf("%s does not listen: %w", c.Name, err)
 	}
-	return c.sweep(ctx, conn, c.put, c.stored)
+	return id, c.sweep(ctx, conn, make([]uint32, c.keys()), c.put, c.stored)
 }
 
-func (c *container) attachmentOn(m *machine) (netns.Attachment, error) {
-	return records.At(m.Inside(sandbox.NamespaceDir)).Find(c.id)
-}
-
-// dialInside connects over the container's own loopback device, which is faster than any link.
-func (c *container) dialInside(ctx context.Context, m *machine) (net.Conn, error) {
-	a, err := c.attachmentOn(m)
+// dialInside connects over a container's own loopback device, which is faster than any link.
+func (m *machine) dialInside(ctx context.Context, id addr.ID) (net.Conn, error) {
+	a, err := records.At(m.Inside(sandbox.NamespaceDir)).Find(id)
 	if err != nil {
 		return nil, err
 	}
 	return dialFrom(ctx, m.Inside(a.Namespace), netip.AddrPortFrom(netip.IPv6Loopback(), port))
 }
 
-func dialFrom(ctx context.Context, namespace string, to netip.AddrPort) (conn net.Conn, err error) {
-	err = netns.InsidePath(namespace, func() (err error) {
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp", to.String())
-		return err
-	})
-	return conn, err
-}
-
 // sweep makes one request for each key, checks the answers, and closes the connection.
-func (c *container) sweep(ctx context.Context, conn net.Conn, ask, answer string) error {
+func (c *container) sweep(ctx context.Context, conn net.Conn, versions []uint32, ask, answer string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -88,12 +155,9 @@ func (c *container) sweep(ctx context.Context, conn net.Conn, ask, answer string
 	window := make(chan struct{}, 4) // or redis would keep every answer in its memory
 	go func() {
 		var requests []byte
-		for key, version := range c.versions {
-			before := len(requests)
-			if requests = (value{c.seed, key, version}).in(requests, ask); ask == c.put && c.logsFill {
-				c.logged.Add(checksum(requests[before:]))
-			}
-			if key%batch < batch-1 && key < len(c.versions)-1 {
+		for key, version := range versions {
+			requests = value{c.seed, key, version}.in(requests, ask)
+			if key%batch < batch-1 && key < len(versions)-1 {
 				continue
 			}
 			select {
@@ -107,11 +171,12 @@ func (c *container) sweep(ctx context.Context, conn net.Conn, ask, answer string
 	}()
 	var want []byte
 	answers := bufio.NewReaderSize(conn, 256<<10)
-	for key, version := range c.versions {
+	for key, version := range versions {
 		want = value{c.seed, key, version}.in(want[:0], answer)
 		if err := expect(answers, want); err != nil {
 			return errors.Join(fmt.Errorf("%s, key %d: %w", c.Name, key, err), ctx.Err())
-		} else if key%batch == 0 {
+		}
+		if key%batch == 0 {
 			<-window
 		}
 	}

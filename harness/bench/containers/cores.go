@@ -10,10 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/harness/sandbox"
-	"perch.example/perch/harness/scenario"
 )
 
-// A division says which cores each source has, and which are left for all else. The zero value divides nothing.
+// A division says which cores each source has, and which are left for all else.
 type division struct {
 	sources []sandbox.Cores
 	others  sandbox.Cores
@@ -28,14 +27,16 @@ func divide(all sandbox.Cores, sources, each int) (division, error) {
 	return division{others: all[:left], sources: slices.Collect(slices.Chunk(all[left:], each))}, nil
 }
 
-// reserveCores divides this process's cores, and keeps it off the sources' until release, since it makes the load.
-func reserveCores(s *scenario.Scenario, each int) (_ division, release func() error, _ error) {
-	if each == 0 {
-		return division{}, func() error { return nil }, nil
+// reserveCores divides this process's cores among the site's machines. It keeps itself off the sources' until the site
+// is closed, since it may make the load.
+func (s *site) reserveCores() error {
+	sources := slices.DeleteFunc(s.own(hostRole), func(m *machine) bool { return !slices.Contains(s.layout.sources, m.node) })
+	if s.SourceCores == 0 || len(sources) == 0 {
+		return nil
 	}
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return division{}, nil, err
+		return err
 	}
 	var all sandbox.Cores
 	for core := 0; len(all) < allowed.Count(); core++ {
@@ -43,12 +44,18 @@ func reserveCores(s *scenario.Scenario, each int) (_ division, release func() er
 			all = append(all, core)
 		}
 	}
-	first, end := s.Fleet.RackHosts(s.Containers.Rack)
-	d, err := divide(all, end-first, each)
+	d, err := divide(all, len(sources), s.SourceCores)
 	if err != nil {
-		return division{}, nil, err
+		return err
 	}
-	return d, func() error { return pinThreads(all) }, pinThreads(d.others)
+	for _, m := range s.machines {
+		m.Cores = d.others
+	}
+	for i, m := range sources {
+		m.Cores = d.sources[i]
+	}
+	s.releaseCores = func() error { return pinThreads(all) }
+	return pinThreads(d.others)
 }
 
 // pinThreads repeats until it finds no new thread, since one that starts meanwhile may inherit the old cores.
@@ -73,15 +80,5 @@ func pinThreads(cores sandbox.Cores) error {
 			}
 			pinned[t.PID] = true
 		}
-	}
-}
-
-func (s *site) assignCores() {
-	for _, m := range s.all {
-		m.Cores = s.cores.others
-	}
-	first, _ := s.plan.Fleet.RackHosts(s.plan.Containers.Rack)
-	for i, cores := range s.cores.sources {
-		s.hosts[first+i].Cores = cores
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"perch.example/perch/client"
 	"perch.example/perch/harness/judge"
 )
@@ -38,7 +36,7 @@ type Costs struct {
 	DelayBefore  judge.Distribution `json:"delay_before_ms"`
 	DelayCopying judge.Distribution `json:"delay_copying_ms"`
 	DelayAfter   judge.Distribution `json:"delay_after_ms"`
-	// BusyCores and StolenCores are averages over the drain, for the whole of this machine.
+	// BusyCores and StolenCores are averages over the drain, for the whole of this machine or summed over the workers.
 	BusyCores   float64 `json:"busy_cores"`
 	StolenCores float64 `json:"stolen_cores"`
 	// Moves has those that committed, with the longest stall first.
@@ -64,19 +62,16 @@ type MoveCost struct {
 	Engine Engine `json:"engine,omitempty"`
 }
 
-// An Engine is what carries a task's processes to another host, by the product's name for it.
-type Engine string
-
 // A span is a time on the traffic's clock.
 type span struct{ from, to time.Duration }
 
 // dueIn returns the answered writes that were due in a span.
-func (s *stream) dueIn(t span) []write {
-	return within(s.answered, t, func(w write) time.Duration { return w.due })
+func (s streamLog) dueIn(t span) []write {
+	return within(s.Answered, t, func(w write) time.Duration { return w.Due })
 }
 
-func (s *stream) answeredIn(t span) []write {
-	return within(s.answered, t, func(w write) time.Duration { return w.answered })
+func (s streamLog) answeredIn(t span) []write {
+	return within(s.Answered, t, func(w write) time.Duration { return w.Answered })
 }
 
 func within(writes []write, t span, when func(write) time.Duration) []write {
@@ -97,15 +92,15 @@ func longest(writes ...write) (w write) {
 }
 
 // stall returns the slowest of the writes that were unanswered or due in a move or its aftermath, and the first after it.
-func (s *stream) stall(m *move) write {
+func (s streamLog) stall(m *move) write {
 	const never = 1 << 62
 	open, later := s.answeredIn(span{m.started, never}), s.dueIn(span{m.ended, never})
-	open = within(open, span{0, m.ended + aftermath}, func(w write) time.Duration { return w.due })
+	open = within(open, span{0, m.ended + aftermath}, func(w write) time.Duration { return w.Due })
 	return longest(longest(open...), longest(later[:min(len(later), 1)]...))
 }
 
 // delays returns those of the writes that were due in a span, and the rate there.
-func (c *container) delays(t span) (all []time.Duration, rate float64) {
+func (c *task) delays(t span) (all []time.Duration, rate float64) {
 	answered := 0
 	for _, s := range c.streams {
 		answered += len(s.answeredIn(t))
@@ -120,7 +115,7 @@ func (c *container) delays(t span) (all []time.Duration, rate float64) {
 }
 
 // frozen returns how long the move that committed kept it so.
-func (c *container) frozen() time.Duration {
+func (c *task) frozen() time.Duration {
 	i := slices.IndexFunc(c.history.Changes, func(change client.Change) bool { return change.Type == client.EventTaskMoved })
 	if i < 0 {
 		return 0
@@ -147,16 +142,16 @@ func (r *run) measure() *Costs {
 func (r *run) countTraffic() {
 	report := &r.report
 	var quiet []time.Duration
-	for _, c := range r.containers {
+	for _, c := range r.tasks {
 		calm, stalled := r.now(), 0
 		if len(c.moves) > 0 {
 			calm = c.moves[0].started
 		}
 		for _, s := range c.streams {
-			report.Messages.Scheduled += s.scheduled
-			report.Messages.Sent += s.scheduled
-			report.Messages.Echoed += len(s.answered)
-			for _, w := range s.answered {
+			report.Messages.Scheduled += s.Scheduled
+			report.Messages.Sent += s.Scheduled
+			report.Messages.Echoed += len(s.Answered)
+			for _, w := range s.Answered {
 				if w.delay() > aftermath {
 					stalled++
 				}
@@ -179,7 +174,7 @@ func (r *run) timeMoves() *Costs {
 	costs := &Costs{RateCopying: 1, RateAfter: 1}
 	stalls := map[string][]time.Duration{}
 	var before, copying, after, freezes, commits []time.Duration
-	for _, c := range r.containers {
+	for _, c := range r.tasks {
 		early, _ := c.delays(span{0, r.drain.asked})
 		before = append(before, early...)
 		for _, m := range c.moves {
@@ -195,14 +190,14 @@ func (r *run) timeMoves() *Costs {
 			if !m.committed() {
 				continue
 			}
-			during, rateCopying := c.delays(span{m.started, worst.due})
+			during, rateCopying := c.delays(span{m.started, worst.Due})
 			later, rateAfter := c.delays(span{m.ended, m.ended + aftermath})
 			copying, after = append(copying, during...), append(after, later...)
 			freezes, commits = append(freezes, c.frozen()), append(commits, m.ended-m.started)
 			costs.RateCopying, costs.RateAfter = min(costs.RateCopying, rateCopying), min(costs.RateAfter, rateAfter)
 			costs.Moves = append(costs.Moves, MoveCost{
-				c.Name, m.From, m.To, c.memory, c.disk, m.started.Seconds(), m.ended.Seconds(), worst.due.Seconds(),
-				1000 * worst.delay().Seconds(), 1000 * c.frozen().Seconds(), rateCopying, rateAfter, "",
+				c.Name, m.From, m.To, c.Memory, c.Disk, m.started.Seconds(), m.ended.Seconds(), worst.Due.Seconds(),
+				judge.Millis(worst.delay()), judge.Millis(c.frozen()), rateCopying, rateAfter, "",
 			})
 		}
 	}
@@ -230,33 +225,35 @@ func (r *run) countMove(m *move) {
 }
 
 func (r *run) addResources(costs *Costs, seconds float64) {
-	shares := make([]uint64, len(r.hosts))
-	for _, c := range r.containers {
+	shares := make([]uint64, len(r.layout.hosts))
+	for _, c := range r.tasks {
 		shares[c.Host] += c.size()
 		costs.CopyBytes += c.size()
 	}
 	costs.LinkS = float64(8*slices.Max(shares)) / r.plan.Containers.Link
 	costs.DrainOverLink = seconds / costs.LinkS
-	m := &r.meter
-	for i, host := range r.hosts {
-		costs.SentBytes += m.last[host.name].received - m.first[host.name].received
-		counter := m.counters[host]
+	for i, host := range r.layout.hosts {
+		log := r.meters[host.site]
+		costs.SentBytes += log.Links[host.name].Received
+		cost := log.Hosts[host.name]
 		if shares[i] > 0 {
-			costs.SourceExtraMiB = max(costs.SourceExtraMiB, m.extra(host)>>20)
-			costs.SourceWork = costs.SourceWork.plus(counter.work)
+			costs.SourceExtraMiB = max(costs.SourceExtraMiB, cost.ExtraMemory>>20)
+			costs.SourceWork = costs.SourceWork.plus(cost.Work)
 		} else {
-			costs.TargetExtraMiB = max(costs.TargetExtraMiB, m.extra(host)>>20)
-			costs.TargetWork = costs.TargetWork.plus(counter.work)
+			costs.TargetExtraMiB = max(costs.TargetExtraMiB, cost.ExtraMemory>>20)
+			costs.TargetWork = costs.TargetWork.plus(cost.Work)
 		}
-		if counter.lost {
+		if cost.WorkWasLost {
 			r.report.Unchecked = append(r.report.Unchecked, "the programs that "+host.name+" started, which came too fast to count")
 		}
 	}
-	for _, host := range r.clients {
-		costs.SentBytes -= min(costs.SentBytes, m.last[host.name].sent-m.first[host.name].sent)
+	for _, host := range r.layout.clients {
+		costs.SentBytes -= min(costs.SentBytes, r.meters[host.site].Links[host.name].Sent)
 	}
-	busy := func(t procfs.CPUStat) float64 { return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ }
-	costs.BusyCores, costs.StolenCores = (busy(m.cpu[1])-busy(m.cpu[0]))/seconds, (m.cpu[1].Steal-m.cpu[0].Steal)/seconds
+	for _, p := range r.nodeParts() {
+		costs.BusyCores += r.meters[p.index].Time.Busy / seconds
+		costs.StolenCores += r.meters[p.index].Time.Stolen / seconds
+	}
 }
 
 // WriteSummary writes the costs for a person.

@@ -2,6 +2,7 @@ package containers
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -20,29 +21,18 @@ import (
 
 const sampleGap = 100 * time.Millisecond
 
-// A link has the bytes that a machine has sent and received.
-type link struct{ sent, received uint64 }
-
-// links leaves out the machines that are off.
-func (s *site) links() map[string]link {
-	all := map[string]link{}
-	if hub, err := procfs.NewProc(s.hub.Init); err == nil {
-		devices, _ := hub.NetDev()
-		for name, d := range devices {
-			all[name] = link{sent: d.RxBytes, received: d.TxBytes}
-		}
+// memoryCgroup returns the directory of the machine's, and the keys of anonymous and shared memory in its statistics.
+func (m *machine) memoryCgroup() (dir string, keys []string) {
+	if i := slices.IndexFunc(m.Cgroups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "memory") }); i >= 0 {
+		return m.Cgroups[i].Dir(), []string{"total_rss", "total_shmem"}
 	}
-	return all
+	return m.Cgroups[len(m.Cgroups)-1].Dir(), []string{"anon", "shmem"}
 }
 
 // memory returns the anonymous and shared memory of a machine, or of a cgroup of its own, which may not exist.
 func (m *machine) memory(name string) (total uint64) {
-	i := slices.IndexFunc(m.Cgroups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "memory") })
-	keys := []string{"total_rss", "total_shmem"}
-	if i < 0 {
-		i, keys = len(m.Cgroups)-1, []string{"anon", "shmem"}
-	}
-	text, _ := os.ReadFile(filepath.Join(m.Cgroups[i].Dir(), name, "memory.stat"))
+	dir, keys := m.memoryCgroup()
+	text, _ := os.ReadFile(filepath.Join(dir, name, "memory.stat"))
 	for line := range strings.Lines(string(text)) {
 		if key, number, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(keys, key) {
 			n, _ := strconv.ParseUint(number, 10, 64)
@@ -59,86 +49,158 @@ func (m *machine) populated(name string) bool {
 	})
 }
 
-func (c *container) cgroup() string { return "default/" + c.Name }
-func (c *container) size() uint64   { return c.memory + c.disk }
+// A weight is the bytes of one copy of a container, before the drain.
+type weight struct{ Memory, Disk uint64 }
 
-// weigh notes what one copy of the container is.
-func (c *container) weigh(m *machine) error {
-	c.memory = m.memory(c.cgroup())
-	return filepath.Walk(m.Path(c.volumePath()), func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			c.disk += uint64(info.Size())
-		}
-		return err
-	})
-}
+func (w weight) size() uint64 { return w.Memory + w.Disk }
 
-// A meter follows what a drain takes of the machines.
-type meter struct {
-	first, last map[string]link
-	// overheads has samples of each host's memory beyond one copy of each container.
-	overheads map[*machine][]uint64
-	cpu       [2]procfs.CPUStat // before and after
-	counters  map[*machine]*workCounter
-}
-
-func (m *meter) start(s *site, containers []*container) (stop func(), err error) {
-	for _, c := range containers {
-		if err := c.weigh(s.hosts[c.Host]); err != nil {
+// weigh returns the weights of the containers that start on the site, by name.
+func (s *site) weigh(context.Context, none) (map[string]weight, error) {
+	weights := map[string]weight{}
+	for _, c := range s.startingHere() {
+		m := s.sourceOf(c)
+		w := weight{Memory: m.memory(c.cgroup())}
+		if err := filepath.Walk(m.Path(c.volumePath()), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() {
+				w.Disk += uint64(info.Size())
+			}
+			return err
+		}); err != nil {
 			return nil, err
 		}
+		weights[c.Name] = w
 	}
-	m.counters = map[*machine]*workCounter{}
-	for _, host := range s.hosts {
+	return weights, nil
+}
+
+// A meter follows what a drain takes of a site's machines.
+type meter struct {
+	// stop is nil until the meter starts.
+	stop     context.CancelFunc
+	sampling sync.WaitGroup
+
+	weights     map[string]weight
+	first, last map[string]link
+	before      machineTime
+	hosts       []*hostMeter
+}
+
+type hostMeter struct {
+	*machine
+	counter *workCounter
+	// overheads has samples of the host's memory beyond one copy of each container.
+	overheads []uint64
+}
+
+// A meterLog is what a drain took of a site.
+type meterLog struct {
+	// Links and Hosts are by the nodes' names.
+	Links map[string]link
+	Hosts map[string]hostCost
+	// Time is the whole real machine's.
+	Time machineTime
+}
+
+// A hostCost is what a drain took of one host.
+type hostCost struct {
+	// ExtraMemory is the most that it took beyond what it had at the drain's start or end.
+	ExtraMemory uint64
+	Work        Work
+	WorkWasLost bool
+}
+
+// startMeter takes the weights of all the run's containers, since any may come to the site.
+func (s *site) startMeter(_ context.Context, weights map[string]weight) error {
+	m := &s.meter
+	if m.stop != nil {
+		return errors.New("the meter has started already")
+	}
+	for _, host := range s.own(hostRole) {
+		if host.off.Load() {
+			continue
+		}
 		counter, err := host.countWork()
 		if err != nil {
-			m.closeCounters()
-			return nil, err
+			return err
 		}
-		m.counters[host] = counter
+		m.hosts = append(m.hosts, &hostMeter{machine: host, counter: counter})
 	}
-	m.first, m.last, m.overheads, m.cpu[0] = s.links(), map[string]link{}, map[*machine][]uint64{}, processorTime()
-	m.sample(s, containers)
-	ctx, cancel := context.WithCancel(context.Background())
-	var sampling sync.WaitGroup
-	sampling.Go(func() {
-		for more := true; more; m.sample(s, containers) {
+	m.weights, m.last, m.before = weights, map[string]link{}, readMachineTime()
+	s.sample()
+	m.first = maps.Clone(m.last)
+	var ctx context.Context
+	ctx, m.stop = context.WithCancel(s.ctx)
+	m.sampling.Go(func() {
+		for more := true; more; s.sample() {
 			more = wait.For(ctx, sampleGap)
 		}
-		m.cpu[1] = processorTime()
-		m.closeCounters()
 	})
-	return func() { cancel(); sampling.Wait() }, nil
+	return nil
 }
 
-func (m *meter) closeCounters() {
-	for _, counter := range m.counters {
-		counter.close()
+func (s *site) sample() {
+	links, _ := s.readLinks(s.ctx, none{}) // The counts only grow, so the next sample makes up for a failure.
+	maps.Copy(s.meter.last, links)
+	for _, host := range s.meter.hosts {
+		host.sample(s.meter.weights)
 	}
 }
 
-func (m *meter) sample(s *site, containers []*container) {
-	maps.Copy(m.last, s.links())
-	for _, host := range s.hosts {
-		m.counters[host].read()
-		before, theirs := host.memory(""), uint64(0)
-		for _, c := range containers {
-			theirs += min(host.memory(c.cgroup()), c.memory)
+// sample reads only the cgroups that the host has, so its cost does not grow with the fleet.
+func (h *hostMeter) sample(weights map[string]weight) {
+	h.counter.read()
+	before, theirs := h.memory(""), uint64(0)
+	dir, _ := h.memoryCgroup()
+	entries, _ := os.ReadDir(filepath.Join(dir, cgroupParent)) // An empty host has none.
+	for _, entry := range entries {
+		if w, found := weights[entry.Name()]; found && entry.IsDir() {
+			theirs += min(h.memory(filepath.Join(cgroupParent, entry.Name())), w.Memory)
 		}
-		if all := min(before, host.memory("")); !host.off.Load() { // containers grow and go meanwhile
-			m.overheads[host] = append(m.overheads[host], all-min(all, theirs))
-		}
+	}
+	if all := min(before, h.memory("")); !h.off.Load() { // containers grow and go meanwhile
+		h.overheads = append(h.overheads, all-min(all, theirs))
 	}
 }
 
-// extra returns the most memory that a host took beyond what it had at the drain's start or end.
-func (m *meter) extra(host *machine) uint64 {
-	samples := m.overheads[host]
-	return slices.Max(samples) - max(samples[0], samples[len(samples)-1])
+func (s *site) stopMeter(context.Context, none) (meterLog, error) {
+	m := &s.meter
+	if m.stop == nil {
+		return meterLog{}, errors.New("the meter has not started")
+	}
+	m.stop()
+	m.abandon()
+	log := meterLog{Links: map[string]link{}, Hosts: map[string]hostCost{}, Time: readMachineTime().since(m.before)}
+	for name, last := range m.last {
+		log.Links[name] = link{last.Sent - m.first[name].Sent, last.Received - m.first[name].Received}
+	}
+	for _, h := range m.hosts {
+		cost := hostCost{Work: h.counter.work, WorkWasLost: h.counter.lost}
+		if samples := h.overheads; len(samples) > 0 {
+			cost.ExtraMemory = slices.Max(samples) - max(samples[0], samples[len(samples)-1])
+		}
+		log.Hosts[h.name] = cost
+	}
+	return log, nil
 }
 
-func processorTime() procfs.CPUStat {
+// abandon is for when the sampling's context has ended. It keeps the counts.
+func (m *meter) abandon() {
+	m.sampling.Wait()
+	for _, h := range m.hosts {
+		h.counter.close()
+	}
+}
+
+// machineTime is the processor time of a whole real machine, in seconds.
+type machineTime struct{ Busy, Stolen float64 }
+
+func readMachineTime() machineTime {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()
-	return stat.CPUTotal
+	t := stat.CPUTotal
+	return machineTime{Busy: t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, Stolen: t.Steal}
+}
+
+func (t machineTime) since(earlier machineTime) machineTime {
+	return machineTime{t.Busy - earlier.Busy, t.Stolen - earlier.Stolen}
 }

@@ -1,24 +1,18 @@
-// Package containers plays a scenario whose tasks are real programs under containerd. Each node is the perch command
-// itself, on a machine of [sandbox] with its own disk and a link of limited rate.
 package containers
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	worker "perch.example/perch/harness/bench/machine"
+	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/harness/scenario"
 	"perch.example/perch/internal/base/wait"
@@ -27,185 +21,173 @@ import (
 const (
 	// hung bounds each step of the set-up, and the check.
 	hung = 10 * time.Minute
-	// lastAnswers is how long they get after the traffic's end.
-	lastAnswers = time.Minute
+	// startLead lets every site hear of the traffic's start, and make its streams ready, before a write is due.
+	startLead = 200 * time.Millisecond
 )
 
-// A run is the state of one.
+// A run is the coordinator's state.
 type run struct {
-	*site
-	say        func(format string, args ...any)
-	programs   map[scenario.Program]*program
-	containers []*container
-	began      time.Time // the traffic's clock
-	meter      meter
-	drain      drain
-	cpu        cpuReadings
-	stolen     float64 // seconds, under the traffic
-	report     judge.Report
+	options Options
+	say     func(format string, args ...any)
+	plan    *scenario.Plan
+	layout  *layout
+	parts   []part // by the sites' numbers
+	keys    *cluster.Cluster
+	store   *client.Client
+	tasks   []*task // by the containers' numbers
+	byID    map[addr.ID]*task
+
+	inventories []inventory // by site, as are meters and stolen
+	clocks      *worker.Clocks
+	began       time.Time // the traffic's clock
+	drain       drain
+	cpu         cpuReadings
+	meters      []meterLog
+	stolen      []float64 // seconds, under the traffic
+
+	mu sync.Mutex // guards struck, and report.Unchecked, while the traffic runs
+	// struck has the time by which each node that was killed without warning was certainly silent, by name.
+	struck map[string]time.Duration
+	report judge.Report
 }
 
-// A Result is what a run found. Costs and MoveCPU are nil without a drain.
+// A task is what the coordinator learns of a container.
+type task struct {
+	scenario.Container
+	id      addr.ID
+	streams []streamLog // by connection
+	weight
+	moves   []*move
+	history client.History
+	died    bool // with a host that the scenario killed
+}
+
+// A Result is what a run found. Costs and MoveCPU are nil without a drain, and Clocks and Workers without workers.
 type Result struct {
 	Verdict *judge.Report
 	Costs   *Costs
 	MoveCPU *MoveCPU
 	Floor   *Floor
+	Clocks  []worker.ClockInfo
+	Workers []WorkerLoad
 }
 
 // Run plays a scenario, and tells say of each step. An error means that it could not. It leaves nothing but the logs
 // that the options keep.
 func Run(ctx context.Context, s *scenario.Scenario, options Options, say func(format string, args ...any)) (_ *Result, err error) {
-	if err := fitsOneMachine(s); err != nil {
+	r := &run{options: options, say: say, plan: scenario.NewPlan(s), struck: map[string]time.Duration{}}
+	if r.layout, err = newLayout(s, len(options.Workers), options.Dedicated); err != nil {
 		return nil, err
 	}
-	if os.Geteuid() != 0 {
-		return nil, errors.New("containers need root")
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r.parts = []part{{local: newSite(options.Keep)}}
+	for _, w := range options.Workers {
+		r.parts = append(r.parts, part{index: len(r.parts), remote: w})
+		go func() { fail(w.Watch(ctx)) }()
 	}
-	for _, tool := range []string{"containerd", "ctr", "runc", "criu", "ip", "tc", "nsenter", "unshare", "ldd"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			return nil, err
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx) // the first failure, not one of its consequences
 		}
-	}
-	cores, release, err := reserveCores(s, options.SourceCores)
-	if err != nil {
+		err = errors.Join(err, r.close())
+	}()
+	if err := r.setUp(ctx); err != nil {
 		return nil, err
-	}
-	defer func() { err = errors.Join(err, release()) }()
-	dir, err := os.MkdirTemp("", "perch-rack")
-	if err != nil {
-		return nil, err
-	}
-	r := &run{site: &site{plan: scenario.NewPlan(s), options: options, cores: cores, dir: dir, keys: filepath.Join(dir, "cluster")}, say: say}
-	defer func() { err = errors.Join(err, r.close(options.Keep)) }()
-	for _, step := range []struct {
-		name string
-		do   func(context.Context) error
-	}{
-		{"found the programs", r.findPrograms},
-		{"booted the machines", r.boot},
-		{"started the cluster", r.startCluster},
-		{"installed the images", func(ctx context.Context) error { return r.installImages(ctx, r.programs) }},
-		{"filled the containers", r.startContainers},
-		{"synced the disk", r.settle},
-	} {
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(ctx, hung)
-		err := step.do(ctx)
-		if cancel(); err != nil {
-			return nil, err
-		}
-		say("%s in %.1f s", step.name, time.Since(began).Seconds())
-		r.report.WarmupS += time.Since(began).Seconds()
 	}
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
+	clocks, clockError, err := r.clocks.Check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.report.ClockErrorMS = judge.Millis(clockError)
 	say("checking every value")
 	if err := r.check(ctx); err != nil {
 		return nil, err
 	}
-	result := &Result{Verdict: &r.report, Costs: r.measure(), Floor: r.floor()}
-	result.MoveCPU, err = r.moveCPU()
-	return result, err
+	result := &Result{Verdict: &r.report, Costs: r.measure(), Floor: r.floor(), Clocks: clocks, Workers: r.workerLoads()}
+	result.MoveCPU = r.moveCPU()
+	return result, nil
 }
 
-// fitsOneMachine refuses what one kernel cannot hold.
-func fitsOneMachine(s *scenario.Scenario) error {
-	const maxContainers, maxNodes = 1000, 100
-	f := s.Fleet
-	if nodes := f.Hosts + s.Containers.ClientHosts + f.StoreReplicas + f.Routers; f.Tasks > maxContainers || nodes > maxNodes {
-		return fmt.Errorf("%s has %d containers and %d nodes, and one machine holds at most %d and %d; play a smaller scenario",
-			s.Name, f.Tasks, nodes, maxContainers, maxNodes)
+func (r *run) close() error {
+	if r.store != nil {
+		r.store.Close()
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	// One part's failure must not cut the others short.
+	return each(ctx, -1, r.parts, func(_ context.Context, p part) error { return p.close(ctx) })
 }
 
 func (r *run) now() time.Duration { return time.Since(r.began) }
 
-func (r *run) findPrograms(ctx context.Context) error {
-	r.programs = map[scenario.Program]*program{}
-	err := os.CopyFS(r.dir, servers)
-	for _, g := range r.plan.Containers.Groups {
-		if r.programs[g.Program] == nil && err == nil {
-			r.programs[g.Program], err = findProgram(ctx, g.Program, filepath.Join(r.dir, "servers"))
+// until sleeps until a time on the traffic's clock, and reports whether ctx is still live.
+func (r *run) until(ctx context.Context, at time.Duration) bool { return wait.For(ctx, at-r.now()) }
+
+func (r *run) partOf(n *node) part { return r.parts[n.site] }
+
+// play runs the traffic, and the events under it.
+func (r *run) play(ctx context.Context) error {
+	if err := r.startTraffic(ctx); err != nil {
+		return err
+	}
+	if err := r.playEvents(ctx); err != nil {
+		return err
+	}
+	logs, err := opStopTraffic.onAll(ctx, r.parts, none{})
+	if err != nil {
+		return err
+	}
+	for _, log := range logs {
+		r.stolen = append(r.stolen, log.StolenS)
+		for _, s := range log.Streams {
+			r.tasks[s.Container].streams[s.Connection] = s
 		}
+	}
+	return nil
+}
+
+func (r *run) startTraffic(ctx context.Context) (err error) {
+	if r.clocks, err = worker.CompareClocks(ctx, r.options.Workers); err != nil {
+		return err
+	}
+	offsets := append([]history.Time{0}, r.clocks.Offsets...)
+	start := history.Now().Add(startLead)
+	r.began = start.Local()
+	_, err = opStartTraffic.onEach(ctx, r.parts, func(p part) history.Time { return start + offsets[p.index] })
+	if late := r.now(); err == nil && late > 0 {
+		r.say("the last machine heard of the start %v late, which counts as delay", late.Round(time.Millisecond))
 	}
 	return err
 }
 
-func (r *run) startContainers(ctx context.Context) error {
-	for _, planned := range r.plan.AllContainers() {
-		r.containers = append(r.containers, &container{
-			Container: planned, program: r.programs[planned.Group.Program],
-			seed: r.plan.Rand("values", planned.Index).Uint64(), versions: make([]uint32, planned.Data/valueSize),
-		})
+// playEvents returns when the traffic is to end: some time after the drain and the kills, or with the scenario.
+func (r *run) playEvents(ctx context.Context) error {
+	events, failing := errgroup.WithContext(ctx)
+	traffic, stop := context.WithDeadline(failing, r.began.Add(r.plan.Duration))
+	defer stop()
+	var hogsEnd time.Duration
+	for _, e := range r.plan.Events {
+		switch {
+		case e.Drain != nil:
+			events.Go(func() error { return r.playDrain(failing, traffic, e) })
+		case e.Kill != nil:
+			events.Go(func() error { return r.playKill(failing, traffic, e) })
+		case e.Hog != nil: // The sites play it.
+			r.say("%d busy loops will run on each host from %v, for %v", e.Hog.Loops, e.At, e.Hog.For)
+			hogsEnd = max(hogsEnd, e.At+e.Hog.For)
+		}
 	}
-	return each(ctx, runtime.NumCPU(), r.containers, func(ctx context.Context, c *container) error {
-		if err := c.start(ctx, r.site); err != nil {
-			log, _ := os.ReadFile(r.hosts[c.Host].Path("var/log/" + c.Name))
-			return fmt.Errorf("%w; its output ends: %s", err, log[max(0, len(log)-500):])
-		}
-		for i := range c.Group.Connections {
-			from := r.clients[(c.Index+i)%len(r.clients)]
-			conn, err := dialFrom(ctx, from.Inside("/run/netns/"+clientName), netip.AddrPortFrom(c.id.Addr(), port))
-			if err != nil {
-				return err
-			}
-			c.streams = append(c.streams, &stream{container: c, index: i, conn: conn})
-		}
-		return nil
-	})
-}
-
-// settle keeps the set-up's writes and garbage out of the measurement.
-func (r *run) settle(context.Context) error {
-	debug.FreeOSMemory()
-	dir, err := os.Open(r.dir)
-	if err != nil {
+	if err := events.Wait(); err != nil {
 		return err
 	}
-	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
-}
-
-// play runs the traffic, and the drain under it.
-func (r *run) play(ctx context.Context) (err error) {
-	r.began = time.Now()
-	traffic, stop := context.WithTimeout(ctx, r.plan.Duration)
-	defer stop()
-	end := sync.OnceValue(r.now)
-	context.AfterFunc(traffic, func() { end() })
-	answers, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	var streams sync.WaitGroup
-	for _, c := range r.containers {
-		for _, s := range c.streams {
-			streams.Go(func() { s.play(traffic, r.plan, r.began, end) })
-			context.AfterFunc(answers, func() { _ = s.conn.Close() })
-		}
+	end := max(r.now(), 0) + r.plan.Containers.After
+	if r.drainEvent() == nil {
+		end = max(end, hogsEnd)
 	}
-	stolenBefore := processorTime().Steal
-	var hogs errgroup.Group
-	quietFor := r.plan.Containers.After
-	for i, e := range r.plan.Events {
-		if e.Hog != nil {
-			hogs.Go(func() error { return r.playHog(traffic, i, e) })
-			quietFor = max(quietFor, e.At+e.Hog.For)
-		}
-	}
-	if e := r.drainEvent(); e != nil {
-		r.readBaseline(traffic, e.At)
-		err = r.playDrain(traffic, e.Drain)
-		r.cpu.ended = r.readHosts()
-		quietFor = r.plan.Containers.After
-	}
-	if err == nil {
-		wait.For(traffic, quietFor)
-	}
-	stop()
-	r.stolen = processorTime().Steal - stolenBefore
-	err = errors.Join(err, hogs.Wait())
-	defer time.AfterFunc(lastAnswers, giveUp).Stop()
-	streams.Wait()
-	return cmp.Or(ctx.Err(), err)
+	r.until(ctx, min(end, r.plan.Duration))
+	return ctx.Err()
 }

@@ -5,63 +5,95 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/http"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
-	"perch.example/perch/cluster"
-	"perch.example/perch/harness/bench/node"
+	worker "perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/net/netns"
-	"perch.example/perch/internal/task/records"
-	"perch.example/perch/transport"
 )
 
-// The switch has the first address, and serves the images. No packet leaves its namespace's bridge.
-const switchAddress = "198.18.0.1"
-
-func imageOf(p scenario.Program) string { return switchAddress + ":5000/server:" + string(p) }
+// tools are the programs that a site runs, besides perch and those that every Linux machine has.
+var tools = []string{"containerd", "containerd-shim-runc-v2", "ctr", "runc", "criu", "ip", "bridge", "tc", "nsenter", "unshare"}
 
 // A machine runs one node.
 type machine struct {
 	*sandbox.Machine
-	name    string
-	locator addr.Locator
-	off     atomic.Bool
-	cpu     cpuClock
+	*node
+	off atomic.Bool
+	cpu cpuClock
 }
 
-// A site is a cluster whose machines are joined by a switch.
+// A site is one real machine's share of a run.
 type site struct {
-	transport.Network // but for Dial
-	plan              *scenario.Plan
-	options           Options
-	cores             division
-	dir, keys         string
-	hub               *machine // the switch
-	all               []*machine
-	// hosts are the fleet's, and clients those that are added for the traffic.
-	replicas, routers, hosts, clients []*machine
-	store                             *client.Client
+	ctx    context.Context // ends when the site is closed
+	cancel context.CancelFunc
+	// keep is a directory for the logs, or empty.
+	keep string
+	// tunnel is the only address and port that a worker's site may use.
+	tunnel addr.Locator
+	// perch is the binary that nodes run.
+	perch string
+
+	// These do not change once prepared is set.
+	prepared atomic.Bool
+	setup
+	plan       *scenario.Plan
+	layout     *layout
+	containers []*container // all of the run's
+	images     map[scenario.Program]*image
+	dir, keys  string
+	hub        *machine // the switch
+	machines   []*machine
+	// releaseCores gives this process the sources' cores again.
+	releaseCores func() error
+
+	hasTunnel bool
+	traffic   traffic
+	meter     meter
 }
 
-func (s *site) hubNetwork() string { return fmt.Sprintf("/proc/%d/ns/net", s.hub.Init) }
+// A setup describes a run to one of its sites.
+type setup struct {
+	Scenario *scenario.Scenario
+	// Site is the number of the one that is told.
+	Site      int
+	Dedicated int
+	// Tunnels has the end of each site's, and is empty without workers. A site's VXLAN identifier is FirstVNI plus its number.
+	Tunnels  []addr.Locator
+	FirstVNI int
+	// Cluster has the files of the cluster's directory.
+	Cluster     map[string][]byte
+	SourceCores int
+	Engine      Engine
+	// Release, unless empty, names the binary in a worker's pack that nodes run.
+	Release string
+}
 
-// Dial connects from the switch.
-func (s *site) Dial(ctx context.Context, to addr.Locator) (net.Conn, error) {
-	return dialFrom(ctx, s.hubNetwork(), to.AddrPort())
+// An inventory is what a site says of itself.
+type inventory struct {
+	Cores int
+	// MTU is the largest packet that its machines can send to every other site.
+	MTU int
+	// Digests has that of the nodes' binary and of each image, by name. They must be the same everywhere.
+	Digests map[string]string
+}
+
+func newSite(keep string) *site {
+	s := &site{keep: keep}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
 // each calls f for some things at once, but for no more than limit unless that is negative.
@@ -74,205 +106,181 @@ func each[T any](ctx context.Context, limit int, all []T, f func(context.Context
 	return group.Wait()
 }
 
-// boot makes the machines and their network.
-func (s *site) boot(ctx context.Context) error {
-	perch, err := s.options.nodeBinary()
-	add := func(role string, n int) []*machine {
-		for i := range n {
-			m := &machine{name: fmt.Sprint(role, "-", i)}
-			m.locator, _ = addr.LocatorFrom(netip.MustParseAddrPort(fmt.Sprintf("198.18.0.%d:7400", len(s.all)+1)))
-			if err == nil {
-				m.Machine, err = sandbox.New(s.dir, m.name, perch)
-			}
-			s.all = append(s.all, m)
-		}
-		return s.all[len(s.all)-n:]
-	}
-	f := s.plan.Fleet
-	s.hub, s.replicas, s.routers = add("switch", 1)[0], add("replica", f.StoreReplicas), add("router", f.Routers)
-	if s.hosts, s.clients = add("host", f.Hosts), add("client", s.plan.Containers.ClientHosts); err != nil {
-		s.all = nil
-		return err
-	}
-	s.assignCores()
-	if err := each(ctx, -1, s.all, func(_ context.Context, m *machine) error {
-		m.OwnNetwork = true
-		return m.Boot()
-	}); err != nil {
-		return err
-	}
-	if err := s.hub.configure(ctx, "ip link add bridge up type bridge; ip address add %s/24 dev bridge", switchAddress); err != nil {
-		return err
-	}
-	return each(ctx, -1, s.all[1:], s.plugIn)
+// own returns the site's machines that have one of some roles.
+func (s *site) own(roles ...role) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !slices.Contains(roles, m.role) })
 }
 
-// configure runs a script in the machine's network namespace, and among this one's processes.
-func (m *machine) configure(ctx context.Context, script string, args ...any) error {
-	out, err := exec.CommandContext(ctx, "nsenter", "-t", fmt.Sprint(m.Init), "--net", "sh", "-ec", fmt.Sprintf(script, args...)).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("configure the network of %s: %w: %s", m.name, err, out)
+// machineOf returns nil if another site has the node.
+func (s *site) machineOf(n *node) *machine {
+	if i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.node == n }); i >= 0 {
+		return s.machines[i]
 	}
 	return nil
 }
 
-// plugIn gives a machine its link. Each end has a queue of 5 ms, and may send 1 ms of it at once.
-func (s *site) plugIn(ctx context.Context, m *machine) error {
-	link := s.plan.Containers.Link
-	limit := fmt.Sprintf("tbf rate %.0fbit burst %.0f latency 5ms", link, max(link/8000, 128<<10))
-	if err := s.hub.configure(ctx, "ip link add %s up master bridge type veth peer name eth0 netns %d", m.name, m.Init); err != nil {
-		return err
+// prepare takes the scenario, and finds all that the site's share of it needs.
+func (s *site) prepare(ctx context.Context, given setup) (inventory, error) {
+	if err := s.accept(given); err != nil {
+		return inventory{}, err
 	}
-	place := "root"
-	if delay := s.plan.Network.Delay; delay > 0 {
-		// Each packet leaves the switch once, so this is the delay one way. The queue is long enough never to drop.
-		place = "parent 1:1"
-		if err := s.hub.configure(ctx, "tc qdisc add dev %s root handle 1: netem delay %dus limit 1000000", m.name, delay.Microseconds()); err != nil {
-			return fmt.Errorf("network.delay needs a kernel with netem (sch_netem); load that, or leave the delay out: %w", err)
-		}
+	if err := s.findTools(); err != nil {
+		return inventory{}, err
 	}
-	if err := s.hub.configure(ctx, "tc qdisc add dev %s %s %s", m.name, place, limit); err != nil {
-		return err
+	if err := s.makeDisks(); err != nil {
+		return inventory{}, err
 	}
-	return m.configure(ctx, "ip address add %v/24 dev eth0; ip link set eth0 up; tc qdisc add dev eth0 root %s", m.locator.AddrPort().Addr(), limit)
+	if err := s.reserveCores(); err != nil {
+		return inventory{}, err
+	}
+	if err := s.findImages(ctx); err != nil {
+		return inventory{}, err
+	}
+	mtu, err := s.findMTU()
+	if err != nil {
+		return inventory{}, err
+	}
+	digests, err := s.digests()
+	s.prepared.Store(err == nil)
+	return inventory{Cores: runtime.NumCPU(), MTU: mtu, Digests: digests}, err
 }
 
-// switchOff is silent: the cable goes first.
-func (s *site) switchOff(ctx context.Context, m *machine) error {
-	if m.off.Swap(true) {
+// accept checks a setup, and works out the plan.
+func (s *site) accept(given setup) (err error) {
+	if s.plan != nil {
+		return errors.New("a connection serves one run")
+	}
+	if given.Scenario == nil {
+		return errors.New("the run has no scenario")
+	}
+	if err := errors.Join(given.Scenario.CheckReceived(), given.Engine.Check()); err != nil {
+		return err
+	}
+	if s.tunnel != 0 && (given.Site < 1 || given.Site >= len(given.Tunnels) || given.Tunnels[given.Site] != s.tunnel) {
+		return errors.New("the run does not use the port that this worker offers")
+	}
+	if s.layout, err = newLayout(given.Scenario, max(len(given.Tunnels)-1, 0), given.Dedicated); err != nil {
+		return err
+	}
+	s.setup, s.plan = given, scenario.NewPlan(given.Scenario)
+	for _, planned := range s.plan.AllContainers() {
+		s.containers = append(s.containers, newContainer(s.plan, planned))
+	}
+	return nil
+}
+
+func (s *site) findTools() (err error) {
+	if os.Geteuid() != 0 {
+		return errors.New("containers need root")
+	}
+	pack, err := usePack()
+	if err != nil {
+		return err
+	}
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil {
+			return fmt.Errorf("%w; install it, or run the perch of a directory from perch bench pack", err)
+		}
+	}
+	switch {
+	case s.Release != "":
+		s.perch, err = pack.release(s.Release)
+	case s.perch == "":
+		s.perch, err = os.Executable()
+	}
+	return err
+}
+
+func (s *site) makeDisks() (err error) {
+	if s.dir, err = os.MkdirTemp("", "perch-rack"); err != nil {
+		return err
+	}
+	s.keys = filepath.Join(s.dir, "cluster")
+	if err := os.Mkdir(s.keys, 0o700); err != nil {
+		return err
+	}
+	if err := worker.WriteCluster(s.keys, s.Cluster); err != nil {
+		return err
+	}
+	hub := &node{name: "switch", address: network.Addr(), site: s.Site}
+	for _, n := range slices.Concat([]*node{hub}, s.layout.all) {
+		if n.site != s.Site {
+			continue
+		}
+		m, err := sandbox.New(s.dir, n.name, s.perch)
+		if err != nil {
+			return err
+		}
+		m.OwnNetwork = true
+		s.machines = append(s.machines, &machine{Machine: m, node: n})
+	}
+	s.hub = s.machines[0]
+	return nil
+}
+
+// boot starts the machines and joins them, with packets of up to mtu bytes.
+func (s *site) boot(ctx context.Context, mtu int) error {
+	if err := each(ctx, -1, s.machines, func(_ context.Context, m *machine) error { return m.Boot() }); err != nil {
+		return err
+	}
+	if err := s.makeSwitch(ctx, mtu); err != nil {
+		return err
+	}
+	return each(ctx, -1, s.machines[1:], func(ctx context.Context, m *machine) error { return s.plugIn(ctx, m, mtu) })
+}
+
+// settle keeps the set-up's writes and garbage out of the measurement.
+func (s *site) settle(context.Context, none) error {
+	debug.FreeOSMemory()
+	dir, err := os.Open(s.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
+}
+
+// switchOff ends the named node's machine, if this site has it. That is silent: the cable goes first.
+func (s *site) switchOff(ctx context.Context, name string) error {
+	m := s.machineOf(s.layout.named[name])
+	if m == nil || m.off.Swap(true) {
 		return nil
 	}
-	unplugged := s.hub.configure(ctx, "ip link set %s down", m.name)
+	unplugged := s.unplug(ctx, m)
 	m.cpu.stop(m.Machine)
 	return errors.Join(unplugged, m.CutPower(ctx))
 }
 
-func (s *site) startNode(m *machine, args ...string) error {
-	return m.Spawn("node.log", slices.Concat([]string{"nice", "-n", fmt.Sprint(node.Nice)}, s.nodeCommand(m, args...))...)
-}
-
-func (s *site) nodeCommand(m *machine, args ...string) []string {
-	return slices.Concat([]string{"perch"}, args, []string{"--listen", m.locator.String(), "--cluster", s.keys})
-}
-
-// startCluster returns once every agent can take tasks.
-func (s *site) startCluster(ctx context.Context) error {
-	var replicas []addr.Locator
-	for _, m := range s.replicas {
-		replicas = append(replicas, m.locator)
-	}
-	keys, err := cluster.Generate(replicas)
-	if err != nil {
-		return err
-	} else if err := keys.Write(s.keys); err != nil {
-		return err
-	} else if s.store, err = client.New(client.Config{Cluster: keys, Network: s, Patience: client.Forever}); err != nil {
-		return err
-	}
-	if err := each(ctx, -1, s.replicas, s.startReplica); err != nil {
-		return err
-	}
-	for _, m := range s.routers {
-		if err := s.startNode(m, "router", "--data-dir", "/var/lib/perch"); err != nil {
-			return err
-		}
-	}
-	if err := sandbox.Until(ctx, "the routers serve", func() bool {
-		leader, _ := s.store.Leader(ctx)
-		status, _ := s.store.Status(ctx, leader)
-		return len(slices.DeleteFunc(status.Routers, func(r client.RouterStatus) bool { return !r.Serving })) == len(s.routers)
-	}); err != nil {
-		return err
-	}
-	return each(ctx, -1, slices.Concat(s.hosts, s.clients), s.startAgent)
-}
-
-func (s *site) startReplica(ctx context.Context, m *machine) error {
-	const dirs = " --data-dir /var/lib/perch --runtime-dir /run/perch"
-	if _, err := m.Run(ctx, s.nodeCommand(m, strings.Fields("store init"+dirs)...)...); err != nil {
-		return err
-	}
-	return s.startNode(m, strings.Fields("store"+dirs)...)
-}
-
-// clientName is that of the network namespace from which a client host's connections come.
-const clientName = "client"
-
-func (s *site) startAgent(ctx context.Context, m *machine) error {
-	rack, number := "clients", slices.Index(s.hosts, m)
-	if number >= 0 {
-		rack = rackName(s.plan.Fleet.RackOf(number))
-	}
-	if err := s.startNode(m, "host", "--name", m.name, "--rack", rack, "--namespaces", "--namespace-dir", sandbox.NamespaceDir, "--mover", "criu"); err != nil {
-		return err
-	}
-	if err := sandbox.Until(ctx, "the agent of "+m.name+" answers", func() bool {
-		_, err := records.At(m.Inside(sandbox.NamespaceDir)).Hosts("")
-		return err == nil
-	}); err != nil {
-		return err
-	} else if number >= 0 {
-		return m.StartContainerd(ctx)
-	} else if _, err := m.Attach(ctx, s.keys, clientName); err != nil {
-		return err
-	}
-	return s.store.Cordon(ctx, client.CordonRequest{Hosts: []string{m.name}})
-}
-
-func rackName(rack int) string { return fmt.Sprint("rack-", rack) }
-
-// installImages gives every host the image of each program, as a fleet that runs them has.
-func (s *site) installImages(ctx context.Context, programs map[scenario.Program]*program) error {
-	registry := sandbox.Registry{}
-	for name, p := range programs {
-		layer, err := p.layer()
-		if err != nil {
-			return err
-		}
-		registry.Add(string(name), layer)
-	}
-	var listener net.Listener
-	if err := netns.InsidePath(s.hubNetwork(), func() (err error) {
-		listener, err = net.Listen("tcp4", switchAddress+":5000")
-		return err
-	}); err != nil {
-		return err
-	}
-	server := http.Server{Handler: registry}
-	go func() { _ = server.Serve(listener) }()
-	defer func() { _ = server.Close() }()
-	return each(ctx, -1, s.hosts, func(ctx context.Context, m *machine) error {
-		for name := range programs {
-			if _, err := m.Run(ctx, "env", "NO_PROXY="+switchAddress, "ctr", "image", "pull", "--plain-http", "--local", imageOf(name)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (s *site) named(name string) *machine {
-	if i := slices.IndexFunc(s.all, func(m *machine) bool { return m.name == name }); i >= 0 {
-		return s.all[i]
-	}
-	return nil
-}
-
-// close ends every machine. It copies their logs to keep, unless that is empty.
-func (s *site) close(keep string) error {
-	if s.store != nil {
-		s.store.Close()
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+// close ends every machine, and leaves nothing but the logs that are to be kept.
+func (s *site) close() error {
+	s.cancel()
+	s.traffic.abandon()
+	s.meter.abandon()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	err := each(ctx, -1, s.all, func(_ context.Context, m *machine) error { return m.CutPower(ctx) })
+	err := errors.Join(s.removeTunnel(ctx), each(ctx, -1, s.machines, func(_ context.Context, m *machine) error { return m.CutPower(ctx) }))
+	if s.releaseCores != nil {
+		err = errors.Join(err, s.releaseCores())
+	}
+	if s.dir == "" {
+		return err
+	}
+	return errors.Join(err, s.keepLogs(), os.RemoveAll(s.dir))
+}
+
+// closeTimeout is far more than the kernel needs to end a thousand containers.
+const closeTimeout = 5 * time.Minute
+
+func (s *site) keepLogs() error {
+	if s.keep == "" {
+		return nil
+	}
+	err := os.MkdirAll(s.keep, 0o777)
 	for _, pattern := range []string{"*/*.log", "*/var/log/*.*"} {
 		logs, _ := fs.Glob(os.DirFS(s.dir), pattern)
 		for _, name := range logs {
-			if text, _ := os.ReadFile(filepath.Join(s.dir, name)); keep != "" {
-				err = errors.Join(err, os.WriteFile(filepath.Join(keep, strings.ReplaceAll(name, "/", "-")), text, 0o666))
-			}
+			text, _ := os.ReadFile(filepath.Join(s.dir, name)) // A directory has none.
+			err = errors.Join(err, os.WriteFile(filepath.Join(s.keep, strings.ReplaceAll(name, "/", "-")), text, 0o666))
 		}
 	}
-	return errors.Join(err, os.RemoveAll(s.dir))
+	return err
 }

@@ -32,6 +32,9 @@ type value struct {
 	version uint32
 }
 
+// next returns what the next write puts in its place.
+func (v value) next() value { return value{v.seed, v.key, v.version + 1} }
+
 // in appends a form of a dialect.
 func (v value) in(b []byte, form string) []byte {
 	for {

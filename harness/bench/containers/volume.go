@@ -41,8 +41,8 @@ func (c *container) makeVolume(dir string) error {
 	return err
 }
 
-// checkVolume fails unless it has its idle files, and a log with every write once.
-func (c *container) checkVolume(dir string) error {
+// checkVolume fails unless it has its idle files, and a log whose checksums add up to logged.
+func (c *container) checkVolume(dir string, logged uint64) error {
 	for name, want := range c.idleFiles() {
 		if got, err := os.ReadFile(filepath.Join(dir, name)); err != nil {
 			return err
@@ -69,7 +69,7 @@ func (c *container) checkVolume(dir string) error {
 	}
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", c.log, err)
-	} else if sum != c.logged.Load() {
+	} else if sum != logged {
 		return fmt.Errorf("%s does not have each write once", c.log)
 	}
 	return nil

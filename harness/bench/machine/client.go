@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
+	"net/netip"
 	"net/rpc"
 	"runtime"
-	"time"
 
 	"perch.example/perch/harness/bench/layout"
-	"perch.example/perch/harness/history"
 )
 
 // A Client is a coordinator's connection to one machine. Closing it ends the machine's share of the run.
@@ -20,6 +18,8 @@ type Client struct {
 	Name  string
 	Ports layout.Ports
 	Cores int
+	// From is the address from which this machine reaches the worker.
+	From netip.Addr
 
 	rpc   *rpc.Client
 	ended <-chan error // nil for a worker
@@ -79,26 +79,6 @@ func (c *Client) Call(ctx context.Context, method string, args, reply any) error
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// Offset returns how far the machine's clock is ahead of this one's, give or take margin. It trusts the
-// quickest of many round trips, and assumes nothing about how that divides between the two directions.
-func (c *Client) Offset(ctx context.Context) (offset history.Time, margin time.Duration, err error) {
-	if c.Name == "" {
-		return 0, 0, nil
-	}
-	margin = math.MaxInt64
-	for range 64 {
-		var g Greeting
-		sent := history.Now()
-		if err := c.Call(ctx, "Hello", None{}, &g); err != nil {
-			return 0, 0, err
-		}
-		if half := history.Now().Sub(sent) / 2; half < margin {
-			offset, margin = g.Now-sent.Add(half), half
-		}
-	}
-	return offset, margin, nil
 }
 
 // Close hangs up. For this machine it returns once no process or temporary file is left.

@@ -126,18 +126,6 @@ func memoryRoot() string {
 	return os.TempDir()
 }
 
-func (w *workspace) writeCluster(files map[string][]byte) error {
-	for name, text := range files {
-		if name != filepath.Base(name) || !filepath.IsLocal(name) {
-			return fmt.Errorf("%q is not a file of a cluster directory", name)
-		}
-		if err := os.WriteFile(filepath.Join(w.Cluster(), name), text, 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (w *workspace) logPath(role scenario.Role) string {
 	return filepath.Join(w.Disk, "logs", string(role)+"s.log")
 }

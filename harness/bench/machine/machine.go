@@ -31,6 +31,7 @@ var (
 type Machine struct {
 	ports layout.Ports
 	keep  string
+	guest Guest // nil except on a worker that has one
 
 	ctx  context.Context // ends with the coordinator's connection, or at the first failure of a node
 	stop context.CancelCauseFunc
@@ -120,7 +121,7 @@ func (m *Machine) Prepare(s Setup, _ *None) (err error) {
 			return err
 		}
 	}
-	return r.dirs.writeCluster(s.Cluster)
+	return WriteCluster(r.dirs.Cluster(), s.Cluster)
 }
 
 // check keeps a worker's nodes to the address and ports that it was given.
@@ -202,10 +203,11 @@ func (m *Machine) Prime(_ None, _ *None) error {
 
 func (m *Machine) close() error {
 	m.stop(errors.New("the run has ended"))
-	if err := m.with(nil, (*run).close); !errors.Is(err, errNoRun) {
-		return err
+	err := m.CloseGuest(None{}, nil)
+	if failure := m.with(nil, (*run).close); !errors.Is(failure, errNoRun) {
+		err = errors.Join(err, failure)
 	}
-	return nil
+	return err
 }
 
 func (r *run) close() error {

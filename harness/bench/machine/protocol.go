@@ -13,7 +13,7 @@ import (
 )
 
 // protocolVersion changes with the operations or the plan's draws.
-const protocolVersion = 4
+const protocolVersion = 5
 
 // None is an empty argument or reply.
 type None = node.None

@@ -73,13 +73,15 @@ func LoadKey(path string) (*tls.Config, error) {
 }
 
 // A Worker runs a coordinator's nodes on this machine, one run at a time. It starts only this program,
-// and only as a replica, a router or hosts.
+// and only as a replica, a router or hosts, besides what its Guest starts.
 type Worker struct {
 	Key   *tls.Config
 	Ports layout.Ports
 	// Keep, unless empty, gets a directory of logs and disks for each run.
 	Keep   string
 	Logger *slog.Logger
+	// Guest, unless nil, makes one for each run, which keeps its logs in a directory unless that is empty.
+	Guest func(ports layout.Ports, keep string) Guest
 }
 
 // Serve accepts coordinators until ctx ends, and returns once nothing of their runs is left.
@@ -132,6 +134,9 @@ func (w *Worker) session(ctx context.Context, conn *tls.Conn, turn chan struct{}
 	if w.Keep != "" {
 		m.keep = filepath.Join(w.Keep, time.Now().UTC().Format("20060102-150405.000"))
 	}
+	if w.Guest != nil {
+		m.guest = w.Guest(m.ports, m.keep)
+	}
 	w.Logger.Info("run started", "coordinator", conn.RemoteAddr())
 	defer w.Logger.Info("run ended")
 	return serve(conn, m)
@@ -144,7 +149,7 @@ func Dial(ctx context.Context, address string, key *tls.Config) (*Client, error)
 	if err != nil {
 		return nil, fmt.Errorf("worker %s: %w", address, err)
 	}
-	c := &Client{Name: address, rpc: rpc.NewClient(conn)}
+	c := &Client{Name: address, From: conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), rpc: rpc.NewClient(conn)}
 	var g Greeting
 	if err = c.Call(ctx, "Hello", None{}, &g); err != nil {
 		err = fmt.Errorf("%w (is it busy with another run?)", err)
