@@ -103,6 +103,9 @@ func NewProbe(network uint32) (*Probe, error) {
 	return p, nil
 }
 
+// ThreadAt takes the kernel's address of a thread in any namespace. The result has only its methods, and none of its fields.
+func (p *Probe) ThreadAt(address uint64) Thread { return Thread{probe: p, address: address} }
+
 // Close frees the probe.
 func (p *Probe) Close() error { return errors.Join(p.iterator.Close(), p.reader.Close()) }
 

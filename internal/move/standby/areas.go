@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -23,13 +25,14 @@ type areaRecord struct {
 	Operations uint64 `kernel:"vm_ops"`
 	Policy     uint64 `kernel:"vm_policy|"`
 	Name       uint64 `kernel:"anon_name|"`
-	File       uint64 `kernel:"vm_file"`
-	Inode      uint64 `kernel:"vm_file.f_inode"`
-	Number     uint64 `kernel:"vm_file.f_inode.i_ino"`
+	File       fileID
+	Version    fileVersion
+	// Locks is zero unless the file has ever been locked.
+	Locks uint64 `kernel:"vm_file.f_inode.i_flctx"`
 }
 
 // isKernels reports whether the kernel has made the area, as it does the vDSO's.
-func (r *areaRecord) isKernels() bool { return r.File == 0 && r.Operations != 0 }
+func (r *areaRecord) isKernels() bool { return r.File.Open == 0 && r.Operations != 0 }
 
 // These are the kernel's VM_ flags.
 const (
@@ -41,10 +44,11 @@ const (
 	vmSequential, vmRandom       = 1 << 15, 1 << 16
 	vmDontFork, vmWipeOnFork     = 1 << 17, 1 << 25
 	vmDontDump, vmHuge, vmNoHuge = 1 << 26, 1 << 29, 1 << 30
+	vmKeyShift, vmKey            = 32, 15 << 32
 
 	// vmPassing note how the area is tracked, and how it was once charged.
 	vmPassing = vmTracked | vmSoftDirty | vmAccounted
-	vmCarried = vmAccess | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve |
+	vmCarried = vmAccess | vmKey | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve |
 		vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
 )
 
@@ -57,56 +61,76 @@ var adviceByFlag = map[uint64]uint64{
 type area struct {
 	precopy.Span
 	Flags uint64
-	File  mappedFile
+	// File is zero if the memory is anonymous.
+	File fileID
 	// Base is the offset in the file that address zero would show, which is the same for every part of a mapping.
 	Base uint64
 }
 
-// A mappedFile has no path if the memory is anonymous.
-type mappedFile struct {
-	Path string
-	// Number is its inode's on the source, and tells a file from one that has replaced it.
-	Number uint64
-}
-
 func (r *areaRecord) area() area {
-	a := area{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags &^ vmPassing}
-	if r.File != 0 {
+	a := area{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags &^ vmPassing, File: r.File}
+	if a.hasFile() {
 		a.Base = r.Page*pageSize - r.Start
 	}
 	return a
 }
 
-// areaKind carries the mappings of memory. Both ends work out the same changes from the same two lists.
-type areaKind struct{ previous []area }
+func (a *area) hasFile() bool  { return a.File.Open != 0 }
+func (a *area) isShared() bool { return a.Flags&vmShared != 0 }
 
-func (k *areaKind) send(s *Source) error {
-	records, err := peek.OfProcess[areaRecord](s.engine.areas, s.pid)
-	if err != nil {
+// areaKind carries the mappings of memory. Both ends work out the same changes from the same two lists.
+type areaKind struct {
+	previous []area
+	// files is used at the source.
+	files sourceFiles
+}
+
+// An areaMessage has only what has changed.
+type areaMessage struct {
+	Changed bool
+	// Areas has the bytes of the whole list.
+	Areas []byte
+	Files map[fileID]mappedFile
+}
+
+func (k *areaKind) send(s *Source) (err error) {
+	if s.areas, err = peek.OfProcess[areaRecord](s.engine.areas, s.pid); err != nil {
 		return err
 	}
 	if !s.frozen && s.writes != nil {
-		register(s.writes, records)
+		register(s.writes, s.areas)
 	}
-	var areas []area
-	paths := map[uint64]string{}
+	k.files.beginRound()
+	areas := make([]area, 0, len(s.areas))
 	s.private, s.emptied = s.private[:0], s.emptied[:0]
-	for i := range records {
-		r := &records[i]
-		if r.isKernels() || len(areas) > 0 && r.Start < areas[len(areas)-1].End { // A running process may change them during the walk.
+	var end uint64
+	for i := range s.areas {
+		r := &s.areas[i]
+		if r.isKernels() || r.End <= end {
 			continue
 		}
-		a, err := describeArea(s.pid, r, paths)
+		a := r.area()
+		a.Start = max(a.Start, end) // A running process may merge areas during the walk.
+		err := checkArea(&a, r)
+		if err == nil && a.hasFile() {
+			err = k.files.describe(s, r)
+		}
 		if errors.Is(err, fs.ErrNotExist) && !s.frozen {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		areas = append(areas, a)
-		if r.OwnPages != 0 && r.Flags&vmShared == 0 {
-			s.private = append(s.private, precopy.Private{Span: a.Span, OfFile: r.File != 0})
+		areas, end = append(areas, a), a.End
+		if r.OwnPages != 0 && !a.isShared() {
+			s.private = append(s.private, precopy.Private{
+				Span: a.Span, Tracked: r.Flags&vmTracked != 0, OfFile: a.hasFile(), Base: a.Base, FileChanged: k.files.changed[a.File],
+			})
 		}
+	}
+	m := areaMessage{Changed: !slices.Equal(k.previous, areas), Files: k.files.news}
+	if m.Changed {
+		m.Areas = bytesOfAll(areas)
 	}
 	for _, c := range compareAreas(k.previous, areas) {
 		if c.verb != reprotect {
@@ -114,31 +138,31 @@ func (k *areaKind) send(s *Source) error {
 		}
 	}
 	k.previous = areas
-	return s.putNow(areas)
+	return s.putNow(m)
 }
 
-// describeArea keeps the paths that it has found in this round, by their inodes.
-func describeArea(pid int, r *areaRecord, paths map[uint64]string) (area, error) {
-	a := r.area()
+func checkArea(a *area, r *areaRecord) error {
 	switch {
 	case a.Flags&^vmCarried != 0:
-		return a, refuse("the area at %#x has the flags %#x", a.Start, a.Flags&^vmCarried)
+		return refuse("the area at %#x has the flags %#x", a.Start, a.Flags&^vmCarried)
 	case r.Policy != 0 || r.Name != 0:
-		return a, refuse("the area at %#x has a name or a NUMA policy", a.Start)
+		return refuse("the area at %#x has a name or a NUMA policy", a.Start)
 	case a.Meets(reserved):
-		return a, refuse("the area at %#x lies where the stub does", a.Start)
-	case r.File == 0:
-		return a, nil
+		return refuse("the area at %#x lies where the stub does", a.Start)
 	}
-	if paths[r.Inode] == "" {
-		path, err := resolve(pid, procPath(pid, "map_files/%x-%x", a.Start, a.End))
-		if err != nil {
-			return a, err
-		}
-		paths[r.Inode] = path
-	}
-	a.File = mappedFile{paths[r.Inode], r.Number}
-	return a, nil
+	return nil
+}
+
+// bytesOfAll shows values that have no pointers, which gob would send a field at a time.
+func bytesOfAll[T any](all []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), uintptr(len(all))*unsafe.Sizeof(*new(T)))
+}
+
+// fromBytes undoes bytesOfAll.
+func fromBytes[T any](b []byte) []T {
+	all := make([]T, uintptr(len(b))/unsafe.Sizeof(*new(T)))
+	copy(bytesOfAll(all), b)
+	return all
 }
 
 // register has new areas tracked. An area that is registered in part is cut in two, which fails its mremap. So each call
@@ -146,7 +170,7 @@ func describeArea(pid int, r *areaRecord, paths map[uint64]string) (area, error)
 func register(writes *precopy.Writes, records []areaRecord) {
 	const lowestAddress = 64 << 10
 	start, due := uint64(lowestAddress), false
-	for _, r := range append(records, areaRecord{Start: highestAddress, Flags: vmShared}) {
+	for _, r := range append(slices.Clip(records), areaRecord{Start: highestAddress, Flags: vmShared}) {
 		if r.Flags&vmShared == 0 && !r.isKernels() {
 			due = due || r.Flags&vmTracked == 0
 			continue
@@ -159,23 +183,35 @@ func register(writes *precopy.Writes, records []areaRecord) {
 }
 
 func (k *areaKind) receive(t *Standby) error {
-	var areas []area
-	if err := t.get(&areas); err != nil {
+	var m areaMessage
+	if err := t.get(&m); err != nil {
 		return err
 	}
-	changes := compareAreas(k.previous, areas)
-	k.previous, t.areas = areas, areas
-	if len(changes) == 0 {
-		return nil
+	t.mapped.learn(m.Files)
+	if m.Changed {
+		t.areas = fromBytes[area](m.Areas)
+		if err := changeAreas(t, compareAreas(k.previous, t.areas)); err != nil {
+			return err
+		}
+		k.previous = t.areas
+	}
+	return t.mapped.settle(t)
+}
+
+func changeAreas(t *Standby, changes []areaChange) error {
+	if slices.ContainsFunc(changes, func(c areaChange) bool { return c.Flags&vmKey != 0 }) {
+		t.keys.takeAll(t.stub)
 	}
 	for _, c := range changes {
-		switch c.verb {
-		case unmap:
+		switch {
+		case c.verb == unmap:
 			t.stub.add(unix.SYS_MUNMAP, c.Start, c.Size())
-		case reprotect:
-			t.stub.add(unix.SYS_MPROTECT, c.Start, c.Size(), c.Flags&vmAccess)
-		case remap:
-			mapArea(t.stub, c.area)
+		case c.verb == reprotect:
+			protect(t, c.area)
+		case c.hasFile():
+			t.mapped.holdPlace(t, c.area)
+		default:
+			mapArea(t, c.area, noFile)
 		}
 	}
 	if err := t.stub.run(t.founder); err != nil {
@@ -184,10 +220,22 @@ func (k *areaKind) receive(t *Standby) error {
 	return joinAreas(t)
 }
 
-// mapArea relies on the standby having only its standard streams. It gets the rest after the last round's areas.
-func mapArea(s *stub, a area) {
-	flags := uint64(unix.MAP_FIXED | unix.MAP_PRIVATE)
-	if a.Flags&vmShared != 0 {
+// protect names the area's key only if the standby has keys, since a processor without them lacks that call.
+func protect(t *Standby, a area) {
+	if t.keys.taken {
+		t.stub.add(unix.SYS_PKEY_MPROTECT, a.Start, a.Size(), a.Flags&vmAccess, a.Flags&vmKey>>vmKeyShift)
+		return
+	}
+	t.stub.add(unix.SYS_MPROTECT, a.Start, a.Size(), a.Flags&vmAccess)
+}
+
+// noFile is the descriptor of anonymous memory.
+const noFile = -1
+
+// mapArea adds the calls that map an area afresh, from one of the standby's descriptors.
+func mapArea(t *Standby, a area, fd int) {
+	flags, offset := uint64(unix.MAP_FIXED|unix.MAP_PRIVATE), a.Base+a.Start
+	if a.isShared() {
 		flags = unix.MAP_FIXED | unix.MAP_SHARED
 	}
 	if a.Flags&vmGrowsDown != 0 {
@@ -196,16 +244,16 @@ func mapArea(s *stub, a area) {
 	if a.Flags&vmNoReserve != 0 {
 		flags |= unix.MAP_NORESERVE
 	}
-	if a.File.Path == "" {
-		s.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags|unix.MAP_ANONYMOUS, math.MaxUint64)
-	} else {
-		s.expect(streamCount, unix.SYS_OPEN, s.place([]byte(a.File.Path)), number(a.Flags&vmSharedWrites != 0)*unix.O_RDWR)
-		s.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, streamCount, a.Base+a.Start)
-		s.add(unix.SYS_CLOSE, streamCount)
+	if fd == noFile {
+		flags, offset = flags|unix.MAP_ANONYMOUS, 0
+	}
+	t.stub.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, uint64(fd), offset)
+	if a.Flags&vmKey != 0 {
+		protect(t, a)
 	}
 	for flag, advice := range adviceByFlag {
 		if a.Flags&flag != 0 {
-			s.add(unix.SYS_MADVISE, a.Start, a.Size(), advice)
+			t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), advice)
 		}
 	}
 }
@@ -221,8 +269,8 @@ func joinAreas(t *Standby) error {
 		for len(records) > 0 && records[0].End <= a.Start {
 			records = records[1:]
 		}
-		if a.File.Path == "" && len(records) > 0 && records[0].End < a.End {
-			if err := mapAgain(t, a); err != nil {
+		if !a.hasFile() && len(records) > 0 && records[0].End < a.End {
+			if err := keepingPages(t, []area{a}, func(a area) { mapArea(t, a, noFile) }); err != nil {
 				return err
 			}
 		}
@@ -230,13 +278,9 @@ func joinAreas(t *Standby) error {
 	return nil
 }
 
-func mapAgain(t *Standby, a area) error {
-	pagemap, err := os.Open(procPath(t.pid, "pagemap"))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = pagemap.Close() }()
-	spans, err := precopy.Filled(pagemap, a.Span)
+// keepingPages makes the calls that mapAfresh adds for each of some areas, and then gives them their own pages back.
+func keepingPages(t *Standby, areas []area, mapAfresh func(area)) error {
+	spans, err := ownPages(t, areas)
 	if err != nil {
 		return err
 	}
@@ -247,16 +291,38 @@ func mapAgain(t *Standby, a area) error {
 			return err
 		}
 	}
-	mapArea(t.stub, a)
-	if err := t.stub.run(t.pid); err != nil {
+	for _, a := range areas {
+		mapAfresh(a)
+	}
+	if err := t.stub.run(t.founder); err != nil {
 		return err
 	}
 	for i, s := range spans {
-		if _, err := t.memory.WriteAt(contents[i], int64(s.Start)); err != nil {
+		if err := writePages(t, contents[i], s.Start); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ownPages lists those that have been written to the private ones among some areas.
+func ownPages(t *Standby, areas []area) (all []precopy.Span, _ error) {
+	pagemap, err := os.Open(procPath(t.pid, "pagemap"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = pagemap.Close() }()
+	for _, a := range areas {
+		if a.isShared() {
+			continue
+		}
+		spans, err := precopy.Filled(pagemap, a.Span)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, spans...)
+	}
+	return all, nil
 }
 
 type areaVerb int
@@ -287,7 +353,7 @@ func compareAreas(old, next []area) (changes []areaChange) {
 		case is == nil && was == nil:
 		case is == nil:
 			changes = append(changes, areaChange{piece, unmap})
-		case was == nil || was.File != is.File || was.Base != is.Base || (was.Flags^is.Flags)&^vmAccess != 0:
+		case was == nil || was.File != is.File || was.Base != is.Base || (was.Flags^is.Flags)&^(vmAccess|vmKey) != 0:
 			changes = append(changes, areaChange{piece, remap})
 		case was.Flags != is.Flags:
 			changes = append(changes, areaChange{piece, reprotect})

@@ -19,7 +19,7 @@ func drawAreas(t *rapid.T) (areas []area) {
 		areas = append(areas, area{
 			Span:  precopy.Span{Start: start, End: at},
 			Flags: rapid.SampledFrom([]uint64{1, 3, 3 | vmNoHuge}).Draw(t, "flags"),
-			File:  mappedFile{Path: rapid.SampledFrom([]string{"", "a"}).Draw(t, "path")},
+			File:  fileID{Open: rapid.SampledFrom([]uint64{0, 1}).Draw(t, "file")},
 			Base:  rapid.Uint64Range(0, 1).Draw(t, "base"),
 		})
 	}

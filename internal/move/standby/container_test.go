@@ -12,19 +12,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A container starts each copy of a task as runc would: with few capabilities, and with new pipes for its output.
+// A container starts each copy of a task as runc would: with few capabilities, new pipes for its output, and a
+// volume of its own at /mnt, whose files arrive only in the freeze.
 type container struct {
 	testing.TB
 	user   uint32
 	output *bufio.Reader
 	// streams are the names of the latest copy's.
 	streams [streamCount]string
+	// volume is the latest copy's, and oldVolume that of the copy before. fill runs when a volume is new.
+	volume, oldVolume string
+	fill              func()
 }
 
 func (c *container) run(how *syscall.ProcAttr) {
 	const usualCapabilities = 0xa80425fb
 	for capability := range eachBit((1<<(unix.CAP_LAST_CAP+1) - 1) &^ usualCapabilities) {
 		check(unix.Prctl(unix.PR_CAPBSET_DROP, uintptr(capability), 0, 0, 0))
+	}
+	c.oldVolume, c.volume = c.volume, c.TempDir()
+	check(os.Chmod(c.volume, 0o777))
+	check(unix.Unshare(unix.CLONE_NEWNS))
+	check(unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+	check(unix.Mount(c.volume, "/mnt", "", unix.MS_BIND, ""))
+	if c.fill != nil {
+		c.fill()
 	}
 	how.Sys.Credential = &syscall.Credential{Uid: c.user, Gid: c.user}
 	how.Files = make([]uintptr, streamCount)
@@ -43,13 +55,22 @@ func (c *container) run(how *syscall.ProcAttr) {
 	}
 }
 
+// copyFiles replaces each file of the latest volume.
+func (c *container) copyFiles() error {
+	for _, entry := range must(os.ReadDir(c.oldVolume)) {
+		check(os.WriteFile(c.volume+"/new", must(os.ReadFile(filepath.Join(c.oldVolume, entry.Name()))), 0o600))
+		check(os.Rename(c.volume+"/new", filepath.Join(c.volume, entry.Name())))
+	}
+	return nil
+}
+
 // startContainer runs a program that any user can reach.
 func startContainer(t testing.TB, user uint32, words ...string) (*task, *container) {
 	check(os.Chmod(filepath.Dir(t.TempDir()), 0o755))
 	c := &container{TB: t, user: user}
 	k := startUnder(t, c.run, words...)
 	check(os.Chmod(k.dir, 0o777))
-	k.source.Streams = c.streams
+	k.source.Streams, k.target.AwaitFiles = c.streams, c.copyFiles
 	return k, c
 }
 
@@ -59,6 +80,17 @@ func (k *task) moveContainer(c *container) {
 	k.beforeRelease = k.compareMemory
 	k.mustMove()
 	k.source.Streams = c.streams
+}
+
+func (k *task) expectKept() {
+	k.Helper()
+	switch got := k.ask(); got {
+	case "kept":
+	case "unsupported":
+		k.Skip("this machine lacks that")
+	default:
+		k.Fatalf("it says %q", got)
+	}
 }
 
 func TestEachKindIsCarriedInAContainer(t *testing.T) {
@@ -75,6 +107,11 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"limits", nobody},
 		{"priorities", nobody},
 		{"replaced-streams", root},
+		{"protection-keys", nobody},
+		{"memory-barriers", nobody},
+		{"oom-score", root},
+		{"mapped-files", root},
+		{"mapped-locks", root},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)
@@ -82,9 +119,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 				if moves > 0 {
 					k.moveContainer(c)
 				}
-				if got := k.ask(); got != "kept" {
-					t.Fatalf("after %d moves it says %q", moves, got)
-				}
+				k.expectKept()
 				if line := must(c.output.ReadString('\n')); line != "asked\n" {
 					t.Fatalf("after %d moves its output has %q", moves, line)
 				}

@@ -12,14 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/hidden"
 	"perch.example/perch/internal/linux/peek"
 )
 
 // An Engine has what every move on a host shares. Opening one takes a few hundred milliseconds, so keep it. It is safe for
 // concurrent use.
 type Engine struct {
-	process, threads, areas, files *ebpf.Program
-	words                          *peek.Reader
+	process, threads, areas, files, addresses *ebpf.Program
+	probe                                     *hidden.Probe
+	words                                     *peek.Reader
 	// level is the depth of the caller's PID namespace.
 	level uint64
 	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
@@ -50,6 +52,12 @@ func (e *Engine) load() (err error) {
 		return err
 	}
 	if e.files, err = loadIterator[fileRecord](b, overFiles); err != nil {
+		return err
+	}
+	if e.addresses, err = loadIterator[descriptorAddress](b, overFiles); err != nil {
+		return err
+	}
+	if e.probe, err = hidden.NewProbe(0); err != nil {
 		return err
 	}
 	words, err := peek.NewReader()
@@ -101,7 +109,10 @@ func (e *Engine) calibrate() error {
 
 // Close frees the engine, once its moves have ended.
 func (e *Engine) Close() error {
-	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close())
+	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.addresses.Close())
+	if e.probe != nil {
+		err = errors.Join(err, e.probe.Close())
+	}
 	if e.words != nil {
 		err = errors.Join(err, e.words.Close())
 	}

@@ -31,6 +31,8 @@ func newKinds() []namedKind {
 		{"pages", new(pageKind)},
 		{"threads", new(threadKind)}, // The first gives up its privileges here.
 		{"descriptors", new(descriptorKind)},
+		{"locks of mapped files", new(mappedLockKind)},
+		{"protection keys", new(keyKind)},
 		{"limits", new(limitKind)}, // They follow descriptors, which may lie above a limit that was lowered.
 		{"first thread", new(leaderKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.

@@ -134,10 +134,10 @@ func TestAFreezeBetweenTheFaultsOfAWriteLosesNothing(t *testing.T) {
 }
 
 func TestAChangeAfterTheRoundsIsRefusedInTheFreeze(t *testing.T) {
-	k := start(t, compile(t, "kinds"), "plain")
+	k := start(t, compile(t, "kinds"), "late-mdwe")
 	k.ask()
-	k.beforeFreeze = func() { check(os.WriteFile(procPath(k.pid, "oom_score_adj"), []byte("777"), 0)) }
-	k.mustRefuse("OOMScore")
+	k.beforeFreeze = func() { k.ask() }
+	k.mustRefuse("of its memory")
 	k.ask()
 }
 

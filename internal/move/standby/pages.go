@@ -4,7 +4,6 @@ package standby
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"golang.org/x/sys/unix"
@@ -15,30 +14,34 @@ import (
 // pageKind carries private memory. A round has two lists of spans, and then the bytes of the second.
 type pageKind struct{ room []byte }
 
-type pageLists struct{ Drop, Send []precopy.Span }
+type pageLists struct {
+	// Drop and Send have the bytes of lists of spans.
+	Drop, Send []byte
+	// Copied counts the bytes of its own that the process has in files' areas.
+	Copied uint64
+}
 
 // pageChunk is the most that is read or written at once. It fits a processor's second cache.
 const pageChunk = 256 << 10
 
-func (k *pageKind) send(s *Source) (err error) {
-	var lists pageLists
-	lists.Send, lists.Drop, err = s.writes.Scan(s.private, s.emptied, s.frozen)
-	if errors.Is(err, precopy.ErrGuardPages) {
-		return refuse("%v", err)
+func (k *pageKind) send(s *Source) error {
+	changes, err := s.writes.Scan(s.private, s.emptied, s.frozen)
+	if untracked, ok := errors.AsType[precopy.Untracked](err); ok {
+		return refuse("%v", untracked)
 	}
 	if err != nil {
 		return err
 	}
-	if err := s.put(lists); err != nil {
+	if err := s.put(pageLists{bytesOfAll(changes.Drop), bytesOfAll(changes.Send), changes.Copied}); err != nil {
 		return err
 	}
 	s.pageBytes = 0
-	err = k.eachChunk(lists.Send, func(chunk precopy.Span, room []byte) error {
-		// If a running process has unmapped the chunk, the standby gets rubbish, which the next round replaces or drops.
-		if !s.writes.Read(chunk, room) && s.frozen {
-			return refuse("those at %#x cannot be read", chunk.Start)
+	err = k.eachChunk(changes.Send, func(spans []precopy.Span, room []byte) error {
+		// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
+		if !s.writes.Read(spans, room) && s.frozen {
+			return refuse("some of those from %#x on cannot be read", spans[0].Start)
 		}
-		s.pageBytes += chunk.Size()
+		s.pageBytes += uint64(len(room))
 		_, err := s.stream.Write(room)
 		return err
 	})
@@ -53,34 +56,60 @@ func (k *pageKind) receive(t *Standby) error {
 	if err := t.get(&lists); err != nil {
 		return err
 	}
-	for _, s := range lists.Drop {
+	for _, s := range fromBytes[precopy.Span](lists.Drop) {
 		t.stub.add(unix.SYS_MADVISE, s.Start, s.Size(), unix.MADV_DONTNEED)
 	}
 	if err := t.stub.run(t.pid); err != nil {
 		return err
 	}
-	return k.eachChunk(lists.Send, func(chunk precopy.Span, room []byte) error {
+	err := k.eachChunk(fromBytes[precopy.Span](lists.Send), func(spans []precopy.Span, room []byte) error {
 		if _, err := io.ReadFull(t.stream, room); err != nil {
 			return err
 		}
-		if _, err := t.memory.WriteAt(room, int64(chunk.Start)); err != nil {
-			return fmt.Errorf("write the standby's pages at %#x: %w", chunk.Start, err)
+		for _, s := range spans {
+			if err := writePages(t, room[:s.Size()], s.Start); err != nil {
+				return err
+			}
+			room = room[s.Size():]
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return t.mapped.checkCopies(t, lists.Copied)
 }
 
-func (k *pageKind) eachChunk(spans []precopy.Span, f func(chunk precopy.Span, room []byte) error) error {
+// writePages refuses a failure, which comes when this host's copy of a mapped file has just shrunk.
+func writePages(t *Standby, data []byte, address uint64) error {
+	if _, err := t.memory.WriteAt(data, int64(address)); err != nil {
+		return refuse("those at %#x cannot be written in the standby: %v", address, err)
+	}
+	return nil
+}
+
+// eachChunk calls f for as many pages at a time as fit a chunk, with room for just those.
+func (k *pageKind) eachChunk(spans []precopy.Span, f func(spans []precopy.Span, room []byte) error) error {
 	if k.room == nil {
 		k.room = make([]byte, pageChunk)
 	}
+	var chunk []precopy.Span
+	var size uint64
 	for _, s := range spans {
-		for at := s.Start; at < s.End; at += pageChunk {
-			chunk := precopy.Span{Start: at, End: min(at+pageChunk, s.End)}
-			if err := f(chunk, k.room[:chunk.Size()]); err != nil {
+		for s.Start < s.End {
+			part := precopy.Span{Start: s.Start, End: min(s.End, s.Start+pageChunk-size)}
+			chunk, size, s.Start = append(chunk, part), size+part.Size(), part.End
+			if size < pageChunk {
+				continue
+			}
+			if err := f(chunk, k.room); err != nil {
 				return err
 			}
+			chunk, size = chunk[:0], 0
 		}
 	}
-	return nil
+	if size == 0 {
+		return nil
+	}
+	return f(chunk, k.room[:size])
 }

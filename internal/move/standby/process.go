@@ -17,13 +17,16 @@ type processRecord struct {
 	Limits   [16][2]uint64 `kernel:"signal.rlim"`
 	Handlers [64][4]uint64 `kernel:"sighand.action"`
 
-	Umask       uint64 `kernel:"fs.umask"`
-	MemoryFlags uint64 `kernel:"mm.flags"`
-	Dumpable    uint64 `kernel:"exec_state.dumpable|mm.flags"`
-	SignalFlags uint64 `kernel:"signal.flags"`
-	Pending     uint64 `kernel:"signal.shared_pending.signal"`
-	TableSize   uint64 `kernel:"files.fdt.max_fds"`
-	CloseOnExec uint64 `kernel:"files.fdt.close_on_exec"`
+	Umask          uint64 `kernel:"fs.umask"`
+	MemoryFlags    uint64 `kernel:"mm.flags"`
+	Dumpable       uint64 `kernel:"exec_state.dumpable|mm.flags"`
+	SignalFlags    uint64 `kernel:"signal.flags"`
+	Pending        uint64 `kernel:"signal.shared_pending.signal"`
+	OOMScore       uint64 `kernel:"signal.oom_score_adj"`
+	Membarrier     uint64 `kernel:"mm.membarrier_state|"`
+	ProtectionKeys uint64 `kernel:"mm.context.pkey_allocation_map|"`
+	TableSize      uint64 `kernel:"files.fdt.max_fds"`
+	CloseOnExec    uint64 `kernel:"files.fdt.close_on_exec"`
 	// Before Linux 6.13 the timers are in a circular list, whose head points to itself if it is empty.
 	Timer        uint64 `kernel:"signal.posix_timers.first|"`
 	OldTimer     uint64 `kernel:"signal.posix_timers.next|"`
@@ -36,12 +39,10 @@ type processFixed struct {
 	RealInterval    uint64    `kernel:"signal.it_real_incr"`
 	ProcessorTimers [4]uint64 `kernel:"signal.it"`
 	Terminal        uint64    `kernel:"signal.tty"`
-	OOMScore        uint64    `kernel:"signal.oom_score_adj"`
 	PinnedPages     uint64    `kernel:"mm.pinned_vm"`
 	AIO             uint64    `kernel:"mm.ioctx_table|"`
-	Membarrier      uint64    `kernel:"mm.membarrier_state|"`
 	FutureAreaFlags uint64    `kernel:"mm.def_flags"`
-	ProtectionKeys  uint64    `kernel:"mm.context.pkey_allocation_map|"`
+	ExecuteOnlyKey  uint64    `kernel:"mm.context.execute_only_pkey|"`
 	Segments        uint64    `kernel:"mm.context.ldt|"`
 }
 
@@ -66,9 +67,9 @@ const (
 	dumpFilterShift, dumpFilterBits = 2, 0x1ff << 2
 	// noHugePages is MMF_DISABLE_THP.
 	noHugePages = 1 << 24
-	// passingMemoryFlags note what the kernel has done with the memory: MMF_VM_MERGEABLE, VM_HUGEPAGE, HAS_UPROBES,
+	// passingMemoryFlags note what the kernel has done with the memory: MMF_VM_MERGEABLE, VM_HUGEPAGE, HUGE_ZERO_FOLIO, HAS_UPROBES,
 	// RECALC_UPROBES, MULTIPROCESS and HAS_PINNED.
-	passingMemoryFlags = 1<<16 | 1<<17 | 1<<19 | 1<<20 | 1<<26 | 1<<27
+	passingMemoryFlags = 1<<16 | 1<<17 | 1<<18 | 1<<19 | 1<<20 | 1<<26 | 1<<27
 	// stoppedByJobControl is SIGNAL_STOP_STOPPED.
 	stoppedByJobControl = 1
 )
@@ -79,6 +80,9 @@ type processState struct {
 	Layout                      memoryLayout
 	Umask, Dumpable, DumpFilter uint64
 	NoHugePages                 bool
+	OOMScore                    int16
+	// Membarrier has the commands that the process has registered with, and ProtectionKeys a bit for each key.
+	Membarrier, ProtectionKeys uint64
 	// OtherMemoryFlags has those of PR_SET_MDWE, and any that a new kernel adds.
 	OtherMemoryFlags         uint64
 	Program, Root, Directory string
@@ -87,6 +91,7 @@ type processState struct {
 func (r *processRecord) state(pid int) (p processState, err error) {
 	p = processState{
 		Fixed: r.Fixed, Layout: r.Layout, Umask: r.Umask, Dumpable: r.Dumpable & dumpableBits, NoHugePages: r.MemoryFlags&noHugePages != 0,
+		OOMScore: int16(r.OOMScore), Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
 		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
 		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | passingMemoryFlags),
 	}
@@ -101,6 +106,15 @@ func (r *processRecord) state(pid int) (p processState, err error) {
 	}
 	p.Directory, err = resolve(pid, procPath(pid, "cwd"))
 	return p, err
+}
+
+// membarrierCommands takes the kernel's MEMBARRIER_STATE_ flags, of which the even ones say that a registration is complete.
+func membarrierCommands(state uint64) (commands uint64) {
+	const global, private, withCore, withRseq = 1 << 2, 1 << 4, 1 << 6, 1 << 8 // These are MEMBARRIER_CMD_REGISTER_*.
+	for i, command := range []uint64{private, global, withCore, withRseq} {
+		commands |= command * (state >> (2 * i) & 1)
+	}
+	return commands
 }
 
 // processKind carries the directory, the umask and the layout of memory, and refuses the settings that nothing carries.
@@ -162,6 +176,14 @@ func (k *processKind) receive(t *Standby) error {
 		if err := os.WriteFile(procPath(t.pid, "coredump_filter"), fmt.Appendf(nil, "%#x", wanted.DumpFilter), 0); err != nil {
 			return err
 		}
+	}
+	if wanted.OOMScore != had.OOMScore {
+		if err := os.WriteFile(procPath(t.pid, "oom_score_adj"), fmt.Append(nil, wanted.OOMScore), 0); err != nil {
+			return refuse("it cannot have its OOM score: %v", err)
+		}
+	}
+	for command := range eachBit(wanted.Membarrier &^ had.Membarrier) { // Each may wait for RCU, which the freeze must not.
+		t.stub.add(unix.SYS_MEMBARRIER, 1<<command)
 	}
 	if wanted.NoHugePages != had.NoHugePages { // This must not wait for the freeze, since it decides how pages are kept.
 		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, number(wanted.NoHugePages))

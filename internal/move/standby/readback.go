@@ -118,13 +118,13 @@ func readBackAreas(t *Standby) error {
 	for i := range records {
 		if r := &records[i]; !r.isKernels() {
 			a := r.area()
-			a.File.Number = number(r.File != 0)
+			a.File = fileID{Open: number(a.hasFile())}
 			made = append(made, a)
 		}
 	}
 	wanted := make([]area, len(t.areas))
 	for i, a := range t.areas {
-		a.File = mappedFile{Number: number(a.File.Path != "")}
+		a.File = fileID{Open: number(a.hasFile())}
 		wanted[i] = a
 	}
 	if changes := compareAreas(made, wanted); len(changes) > 0 {

@@ -71,6 +71,7 @@ type Source struct {
 	frozen    bool
 	process   processRecord
 	threads   []threadRecord
+	areas     []areaRecord
 	private   []precopy.Private
 	emptied   []precopy.Span
 	pageBytes uint64

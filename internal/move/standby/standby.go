@@ -71,6 +71,8 @@ type Standby struct {
 	process processState
 	threads []thread
 	areas   []area
+	mapped  targetFiles
+	keys    protectionKeys
 }
 
 // Receive builds a standby from what a [Source] writes, and returns once it equals the frozen process. The caller must

@@ -194,6 +194,16 @@ func (s *stub) run(tid int) error {
 	return s.finish()
 }
 
+// call has a thread make one call, after those that have been added, and returns its result.
+func (s *stub) call(tid int, number uint64, args ...uint64) (uint64, error) {
+	at := len(s.list)
+	s.add(number, args...)
+	if err := s.run(tid); err != nil {
+		return 0, err
+	}
+	return uint64(s.list[:at+1][at].result), nil
+}
+
 // exit ends a thread, which first forgets the addresses that the kernel would write to.
 func (s *stub) exit(tid int) error {
 	defer s.reset()

@@ -92,21 +92,25 @@ func (m pagemap) copied(s Span) (pages set, err error) {
 }
 
 func (m pagemap) scanWithout(empty uint64, s Span, flags uint64, visit func(region)) error {
+	return m.each(scanRequest{
+		flags: flags, Span: s, inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isHuge | guards(),
+	}, visit)
+}
+
+// each visits all the regions that a request finds.
+func (m pagemap) each(r scanRequest, visit func(region)) error {
 	found := regionBuffers.Get().(*[4096]region)
 	defer regionBuffers.Put(found)
-	for s.Start < s.End {
-		r := scanRequest{
-			flags: flags, Span: s, regions: &found[0], room: uint64(len(found)),
-			inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isHuge | guards(),
-		}
+	r.regions, r.room = &found[0], uint64(len(found))
+	for r.Start < r.End {
 		n, err := m.ask(&r)
 		if err != nil {
 			return err
 		}
-		s.Start = r.reached
+		r.Start = r.reached
 		for _, region := range found[:n] {
 			visit(region)
-			s.Start = max(s.Start, region.End) // some kernels say that they stopped earlier than they did
+			r.Start = max(r.Start, region.End) // some kernels say that they stopped earlier than they did
 		}
 	}
 	return nil

@@ -84,7 +84,29 @@ func (a set) marks(s Span) []bool {
 	return marks
 }
 
-func (a set) plus(b set) set { return setOf(slices.Concat(a, b)...) }
+func (a set) plus(b set) (both set) {
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].Start < a[0].Start {
+			a, b = b, a
+		}
+		both.add(a[0])
+		a = a[1:]
+	}
+	both.add(a...)
+	both.add(b...)
+	return both
+}
+
+// bridged also has the gaps that are no longer than some bytes.
+func (a set) bridged(longest uint64) (joined set) {
+	for _, s := range a {
+		if n := len(joined); n > 0 && s.Start-joined[n-1].End <= longest {
+			s.Start = joined[n-1].End
+		}
+		joined.add(s)
+	}
+	return joined
+}
 
 func (a set) within(b set) set { return a.minus(a.minus(b)) }
 

@@ -138,6 +138,8 @@ type findings struct {
 	runs []Staged
 	// data has the pages that hold any, and clean those that have not changed since the last scan.
 	data, clean, guards set
+	// covered is what was scanned, and moved is where mremap has put pages since the last scan.
+	covered, moved set
 	// shareOut fills in these: the pages that go to the arena, those that go to the overlay, and others' pages in its runs.
 	supplies, overlays, foreign set
 	// lent covers those of supplies that others may borrow.
@@ -180,7 +182,7 @@ func (t *tracker) scan(runs []Staged, frozen bool) (*findings, error) {
 			}
 		})
 	})
-	f := &findings{tracker: t, runs: runs}
+	f := &findings{tracker: t, runs: runs, covered: covered}
 	var wasHuge set
 	for _, p := range pieces {
 		if p.err != nil {
@@ -192,7 +194,8 @@ func (t *tracker) scan(runs []Staged, frozen bool) (*findings, error) {
 		wasHuge.add(p.huge...)
 	}
 	t.wasHuge = t.wasHuge.plus(wasHuge)
-	f.clean = f.clean.minus(t.faults.takeMoved())
+	f.moved = t.faults.takeMoved()
+	f.clean = f.clean.minus(f.moved)
 	return f, nil
 }
 

@@ -42,12 +42,23 @@ func startUserfault(file *os.File, err error) (*userfault, error) {
 	return u, err
 }
 
-var checkTracking = sync.OnceValue(func() error {
+// openOwnUserfault returns one for trials on the caller's own memory.
+func openOwnUserfault() (*userfault, error) {
 	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultFlags, 0, 0)
-	err := error(errno)
-	if errno == 0 {
-		u := &userfault{File: os.NewFile(fd, "userfaultfd")}
-		err = errors.Join(u.begin(), u.Close())
+	if errno != 0 {
+		return nil, errno
+	}
+	u := &userfault{File: os.NewFile(fd, "userfaultfd")}
+	if err := u.begin(); err != nil {
+		return nil, errors.Join(err, u.Close())
+	}
+	return u, nil
+}
+
+var checkTracking = sync.OnceValue(func() error {
+	u, err := openOwnUserfault()
+	if err == nil {
+		err = u.Close()
 	}
 	if err != nil {
 		return fmt.Errorf("copying ahead needs Linux 6.7, with userfaultfd: %w", err)

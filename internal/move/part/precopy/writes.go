@@ -2,7 +2,6 @@ package precopy
 
 import (
 	"context"
-	"errors"
 	"os"
 	"sync/atomic"
 
@@ -15,23 +14,32 @@ import (
 // the copy by itself.
 type Writes struct {
 	tracker *tracker
+	kernel  *kernel
 	// held has the pages that the copy has been given, and stale those of them that could not be read.
 	held, stale set
+	copies      fileCopies
 }
 
 // A Private is an area whose written pages belong to its process.
 type Private struct {
 	Span
-	// OfFile says that the pages which have not been written are a file's.
-	OfFile bool
+	// Tracked says that it was registered when it was listed.
+	Tracked bool
+	// OfFile says that the pages which have not been written are a file's. Base is then the offset that address zero would
+	// show, and FileChanged says that the file has changed during the move.
+	OfFile, FileChanged bool
+	Base                uint64
 }
 
-// ErrGuardPages says that a frozen process has used MADV_GUARD_INSTALL, which the pages' contents do not show.
-var ErrGuardPages = errors.New("it has guard pages")
+// Untracked says why the copy of a process's pages could be wrong.
+type Untracked string
+
+func (u Untracked) Error() string { return "it " + string(u) }
 
 // FollowWrites stops a process for a moment, and needs Linux 6.7.
 func FollowWrites(pid int) (*Writes, error) {
-	if err := checkTracking(); err != nil {
+	k, err := loadTracking()
+	if err != nil {
 		return nil, err
 	}
 	t, err := openTracker(Process{PID: pid}, 0)
@@ -43,76 +51,102 @@ func FollowWrites(pid int) (*Writes, error) {
 		t.close()
 		return nil, err
 	}
-	return &Writes{tracker: t}, nil
+	return &Writes{tracker: t, kernel: k, copies: fileCopies{pid: pid, marks: map[uint64]copyMark{}}}, nil
 }
 
 // Register follows every area in a span, which may have gaps. An area that it fails for is sent whole in the freeze.
 func (w *Writes) Register(s Span) { _ = w.tracker.faults.register(s) }
 
-// Scan returns the pages that the copy must be given, and those that it must drop. areas are in order, and emptied are
-// the spans that the copy has mapped afresh since the last scan.
-func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (send, drop []Span, err error) {
-	var anonymous, files set
+// Changes are what a copy needs.
+type Changes struct {
+	// Send has the pages that it must be given, and Drop those that it must drop.
+	Send, Drop []Span
+	// Copied counts the bytes that it then has of its own in files' areas.
+	Copied uint64
+}
+
+// Scan finds what has changed since the last. areas are in order, and emptied are the spans that the copy has mapped afresh
+// meanwhile.
+func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, error) {
+	var anonymous, tracked set
+	w.copies.areas = nil
 	for _, a := range areas {
-		if a.OfFile {
-			files.add(a.Span)
-		} else {
+		switch {
+		case a.OfFile:
+			w.copies.areas = append(w.copies.areas, a)
+		case a.Tracked:
+			tracked.add(a.Span)
+			fallthrough
+		default:
 			anonymous.add(a.Span)
 		}
 	}
-	w.tracker.runs = nil
-	for _, s := range anonymous {
-		w.tracker.runs = append(w.tracker.runs, Staged{Span: s})
-	}
-	data, clean, err := w.scanFiles(files, frozen) // first, since the other scan collects the news of mremap
-	if err != nil {
-		return nil, nil, err
-	}
-	moved := w.tracker.faults.takeMoved()
-	found, err := w.tracker.scan(w.tracker.runs, frozen)
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(found.guards) > 0 {
-		return nil, nil, ErrGuardPages
-	}
-	data = data.plus(found.data)
-	clean = clean.plus(found.clean).minus(moved)
+	w.tracker.runs = runsOf(anonymous)
 	held := w.held.minus(setOf(emptied...))
-	send = data.minus(held.within(clean).minus(setOf(w.stale...)))
+	copied, clean, err := w.copies.scan(w.tracker, frozen) // first, since the last scan collects the news of mremap
+	if err != nil {
+		return Changes{}, err
+	}
+	quiet, err := w.tracker.pagemap.stillProtected(held.within(tracked))
+	if err != nil {
+		return Changes{}, err
+	}
+	found, err := w.tracker.scan(runsOf(anonymous.minus(quiet).bridged(shortestSkip).within(anonymous)), frozen)
+	if err != nil {
+		return Changes{}, err
+	}
+	if err := w.check(found, frozen); err != nil {
+		return Changes{}, err
+	}
+	quiet = quiet.minus(found.covered)
+	data := copied.plus(found.data).plus(quiet)
+	clean = clean.plus(found.clean).plus(quiet).minus(found.moved)
+	changes := Changes{Send: data.minus(held.within(clean).minus(setOf(w.stale...))), Drop: held.minus(data), Copied: copied.size()}
 	w.held, w.stale = data, nil
-	return send, held.minus(data), nil
+	return changes, nil
 }
 
-// scanFiles takes no page of a frozen process for a clean one. Where a program has dropped its own version of a file's
-// page, the kernel keeps the protection. A write's first fault then makes a fresh copy that is still protected, and the
-// freeze may come before the second.
-func (w *Writes) scanFiles(files set, frozen bool) (data, clean set, err error) {
-	for _, s := range files {
-		if frozen {
-			err = w.tracker.pagemap.scanWithout(isZero|isFile, s, 0, func(r region) { data.add(r.Span) })
+func runsOf(spans set) []Staged {
+	runs := make([]Staged, len(spans))
+	for i, s := range spans {
+		runs[i].Span = s
+	}
+	return runs
+}
+
+// check runs between a scan and the reading of its pages.
+func (w *Writes) check(found *findings, frozen bool) error {
+	if !alive(w.tracker.mem) {
+		return Untracked("has ended, or started another program")
+	}
+	if len(found.guards) > 0 { // Their contents do not show MADV_GUARD_INSTALL.
+		return Untracked("has guard pages")
+	}
+	if frozen {
+		return nil
+	}
+	if err := w.kernel.checkNoPins(w.tracker.PID); err != nil {
+		return Untracked(err.Error())
+	}
+	if err := w.kernel.checkNoOutsider(w.tracker); err != nil {
+		return Untracked("cannot be followed: " + err.Error())
+	}
+	return nil
+}
+
+// Read fills b with the pages of some spans, and reports whether it could. That may fail while the process runs, and the
+// next scan then lists the span again.
+func (w *Writes) Read(spans []Span, b []byte) bool {
+	whole := true
+	for _, s := range spans {
+		if w.tracker.read(s, b[:s.Size()]) {
+			w.copies.mark(s, b[:s.Size()])
 		} else {
-			err = w.tracker.pagemap.scanWithout(isZero|isFile|isSwapped, s, protect, func(r region) {
-				data.add(r.Span)
-				if r.categories&(isRegistered|isWritten) == isRegistered {
-					clean.add(r.Span)
-				}
-			})
+			w.stale, whole = append(w.stale, s), false
 		}
-		if err != nil {
-			return nil, nil, err
-		}
+		b = b[s.Size():]
 	}
-	return data, clean, nil
-}
-
-// Read fills b with a span's pages. If that fails, as it may while the process runs, the next scan lists them again.
-func (w *Writes) Read(s Span, b []byte) bool {
-	if w.tracker.read(s, b) {
-		return true
-	}
-	w.stale = append(w.stale, s)
-	return false
+	return whole
 }
 
 // Throttle is [Source.Throttle] for this process.

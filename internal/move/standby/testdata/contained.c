@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <grp.h>
+#include <linux/membarrier.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
@@ -14,6 +15,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
@@ -65,6 +67,12 @@ static void run(struct worker *w, void (*job)(void)) {
 	w->job = job;
 	sem_post(&w->given);
 	while (sem_wait(&w->done)) {}
+}
+
+static void unsupported(void) {
+	await_question();
+	dprintf(client, "%ld unsupported\n", count);
+	pause();
 }
 
 static void *end_at_once(void *unused) { return 0; }
@@ -145,6 +153,90 @@ static void replaced_streams(void) {
 	}
 }
 
+enum { page = 4096, RW = PROT_READ | PROT_WRITE, anonymous = MAP_PRIVATE | MAP_ANONYMOUS };
+
+// is_readable has the kernel read, which fails where the program would fault.
+static int is_readable(const char *at) { return access(at, F_OK) == 0 || errno != EFAULT; }
+
+static void protection_keys(void) {
+	int spare = pkey_alloc(0, 0), key = pkey_alloc(0, 0);
+	if (key < 0) unsupported();
+	char *area = mmap(0, page, RW, anonymous, -1, 0);
+	*area = 7;
+	CHECK(!pkey_free(spare) && !pkey_mprotect(area, page, RW, key) && !pkey_set(key, PKEY_DISABLE_ACCESS));
+	FOR_EACH_QUESTION {
+		CHECK(!is_readable(area) && !pkey_set(key, 0) && *area == 7 && !pkey_set(key, PKEY_DISABLE_ACCESS));
+		CHECK(pkey_alloc(0, 0) == spare && !pkey_free(spare));
+	}
+}
+
+static void memory_barriers(void) {
+	CHECK(!syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0));
+	FOR_EACH_QUESTION CHECK(!syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0));
+}
+
+static void oom_score(void) {
+	char text[8];
+	int fd = open("/proc/self/oom_score_adj", O_WRONLY);
+	CHECK(write(fd, "777", 3) == 3 && !close(fd));
+	FOR_EACH_QUESTION CHECK(read(fd = open("/proc/self/oom_score_adj", O_RDONLY), text, 8) == 4 && !memcmp(text, "777", 3) && !close(fd));
+}
+
+static int new_file(const char *path, long size) {
+	int fd = open(path, O_CREAT | O_RDWR, 0600);
+	CHECK(!ftruncate(fd, size) && pwrite(fd, "file", 4, 0) == 4);
+	return fd;
+}
+
+// Each mapping is in two areas whenever it moves, and these must merge again for mremap.
+static void mapped_files(void) {
+	int fd = new_file("/mnt/data", 4 * page);
+	char *areas[] = {mmap(0, 4 * page, RW, MAP_PRIVATE, open("/mnt/data", O_RDONLY), 0), mmap(0, 4 * page, RW, MAP_SHARED, fd, 0)}, byte;
+	areas[0][page] = 7;
+	for (;;) {
+		for (int i = 0; i < 2; i++) CHECK(!mprotect(areas[i] + 3 * page, page, PROT_READ));
+		await_question();
+		areas[1][8] = count;
+		CHECK(pread(fd, &byte, 1, 8) == 1 && byte == count && areas[0][8] == count && areas[0][page] == 7 && areas[1][page] == 0);
+		for (int i = 0; i < 2; i++) {
+			CHECK(!mprotect(areas[i], 4 * page, RW));
+			CHECK((areas[i] = mremap(areas[i], 4 * page, 5 * page, MREMAP_MAYMOVE)) != MAP_FAILED && !munmap(areas[i] + 4 * page, page));
+		}
+	}
+}
+
+static int is_locked(const char *path) {
+	int fd = open(path, O_RDONLY), refused = flock(fd, LOCK_SH | LOCK_NB);
+	close(fd);
+	return refused;
+}
+
+static void mapped_locks(void) {
+	int closed = new_file("/mnt/closed", page), kept = new_file("/mnt/kept", page);
+	CHECK(!flock(closed, LOCK_EX) && mmap(0, page, RW, MAP_SHARED, closed, 0) != MAP_FAILED && !close(closed));
+	CHECK(!flock(kept, LOCK_EX) && mmap(0, page, RW, MAP_SHARED, kept, 0) != MAP_FAILED);
+	FOR_EACH_QUESTION {
+		if (count == 2) close(kept); // That is after the first move.
+		CHECK(is_locked("/mnt/closed") && is_locked("/mnt/kept"));
+	}
+}
+
+// At each question it drops some of its pages, up to whole page tables, and writes to others.
+static void dropped_pages(void) {
+	enum { size = 16 << 20 };
+	char *area = mmap(0, size, RW, anonymous, -1, 0);
+	CHECK(!madvise(area, size, MADV_NOHUGEPAGE));
+	memset(area, 1, size);
+	FOR_EACH_QUESTION {
+		CHECK(!madvise(area + count % 3 * (5 << 20), 4 << 20, MADV_DONTNEED) && !madvise(area + size - count * page, page, MADV_DONTNEED));
+		memset(area + (count + 1) % 3 * (5 << 20), count, 4 << 20);
+	}
+}
+
+static void direct_reads(void) {
+	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/exe", O_RDONLY | O_DIRECT) < 0) unsupported();
+}
+
 int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
@@ -155,5 +247,12 @@ int main(int argc, char **argv) {
 	KIND(limits);
 	KIND(priorities);
 	KIND(replaced_streams);
+	KIND(protection_keys);
+	KIND(memory_barriers);
+	KIND(oom_score);
+	KIND(mapped_files);
+	KIND(mapped_locks);
+	KIND(dropped_pages);
+	KIND(direct_reads);
 	abort();
 }

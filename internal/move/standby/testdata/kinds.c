@@ -131,7 +131,7 @@ static long count_locks(void) {
 }
 
 static long show(void) {
-	static long last_time;
+	static long last_time, questions;
 	int value = 0;
 	uint64_t word = 0;
 	struct itimerval profile;
@@ -145,6 +145,7 @@ static long show(void) {
 	if IS("chroot") return access("/etc/passwd", F_OK);
 	if IS("landlock") return close(open("/etc/passwd", O_RDONLY));
 	if IS("mdwe") return prctl(get_mdwe, 0, 0, 0, 0);
+	if IS("late-mdwe") return questions++ ? prctl(set_mdwe, 1, 0, 0, 0) : 0;
 	if IS("mseal") return mprotect(area, 4096, PROT_READ);
 	if IS("thp-off") return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0);
 	if IS("cpu-timer") return getitimer(ITIMER_PROF, &profile), profile.it_interval.tv_sec;

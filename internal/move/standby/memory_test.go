@@ -1,0 +1,57 @@
+//go:build amd64
+
+package standby
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestAMappedFileMayChangeOnTheTargetUntilTheFreeze(t *testing.T) {
+	program := compile(t, "contained")
+	t.Run("replaced", func(t *testing.T) {
+		k, c := startContainer(t, 0, program, "mapped-files")
+		k.expectKept()
+		c.fill = func() { check(os.WriteFile(c.volume+"/data", make([]byte, 4*pageSize), 0o600)) }
+		k.moveContainer(c)
+		k.expectKept()
+	})
+	t.Run("cut short and filled again", func(t *testing.T) {
+		k, c := startContainer(t, 0, program, "mapped-files")
+		k.expectKept()
+		c.fill = func() { check(c.copyFiles()) }
+		k.target.AwaitFiles = func() error { return os.WriteFile(c.volume+"/data", must(os.ReadFile(c.oldVolume+"/data")), 0) }
+		k.mustRefuse("cut short")
+		k.expectKept()
+	})
+	t.Run("missing", func(t *testing.T) {
+		k, _ := startContainer(t, 0, program, "mapped-files")
+		k.expectKept()
+		k.target.AwaitFiles = nil
+		k.mustRefuse("has no /mnt/data")
+		k.expectKept()
+	})
+}
+
+func TestPagesThatAreDroppedAfterTheRoundsAreDroppedInTheStandby(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "contained"), "dropped-pages")
+	k.expectKept()
+	k.beforeFreeze = k.expectKept
+	for range 3 {
+		k.moveContainer(c)
+	}
+}
+
+func TestAReadThatCouldPinPagesIsRefused(t *testing.T) {
+	k, _ := startContainer(t, 0, compile(t, "contained"), "direct-reads")
+	k.expectKept()
+	source := must(k.engine.NewSource(k.pid, io.Discard, k.source))
+	defer source.Close()
+	must(source.Round())
+	k.expectKept()
+	if _, err := source.Round(); err == nil || !strings.Contains(err.Error(), "O_DIRECT") {
+		t.Errorf("the round gave %v", err)
+	}
+}
