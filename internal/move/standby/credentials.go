@@ -10,29 +10,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A credentialRecord is read from real_cred, since a thread borrows another cred for a call, as in an overlay file system.
 type credentialRecord struct {
 	IDs        credentialIDs
-	GroupCount uint64 `kernel:"cred.group_info.ngroups"`
+	GroupCount uint64 `kernel:"real_cred.group_info.ngroups"`
 	// Groups has two in each word, and whatever follows the last in the kernel's memory.
-	Groups [16]uint64 `kernel:"cred.group_info.gid"`
+	Groups [16]uint64 `kernel:"real_cred.group_info.gid"`
 }
 
 // credentialIDs are as the first user namespace sees them. In any other the standby reads back as different.
 type credentialIDs struct {
-	User           uint64 `kernel:"cred.uid"`
-	EffectiveUser  uint64 `kernel:"cred.euid"`
-	SavedUser      uint64 `kernel:"cred.suid"`
-	FileUser       uint64 `kernel:"cred.fsuid"`
-	Group          uint64 `kernel:"cred.gid"`
-	EffectiveGroup uint64 `kernel:"cred.egid"`
-	SavedGroup     uint64 `kernel:"cred.sgid"`
-	FileGroup      uint64 `kernel:"cred.fsgid"`
-	SecureBits     uint64 `kernel:"cred.securebits"`
-	Effective      uint64 `kernel:"cred.cap_effective"`
-	Permitted      uint64 `kernel:"cred.cap_permitted"`
-	Inheritable    uint64 `kernel:"cred.cap_inheritable"`
-	Bounding       uint64 `kernel:"cred.cap_bset"`
-	Ambient        uint64 `kernel:"cred.cap_ambient"`
+	User           uint64 `kernel:"real_cred.uid"`
+	EffectiveUser  uint64 `kernel:"real_cred.euid"`
+	SavedUser      uint64 `kernel:"real_cred.suid"`
+	FileUser       uint64 `kernel:"real_cred.fsuid"`
+	Group          uint64 `kernel:"real_cred.gid"`
+	EffectiveGroup uint64 `kernel:"real_cred.egid"`
+	SavedGroup     uint64 `kernel:"real_cred.sgid"`
+	FileGroup      uint64 `kernel:"real_cred.fsgid"`
+	SecureBits     uint64 `kernel:"real_cred.securebits"`
+	Effective      uint64 `kernel:"real_cred.cap_effective"`
+	Permitted      uint64 `kernel:"real_cred.cap_permitted"`
+	Inheritable    uint64 `kernel:"real_cred.cap_inheritable"`
+	Bounding       uint64 `kernel:"real_cred.cap_bset"`
+	Ambient        uint64 `kernel:"real_cred.cap_ambient"`
 }
 
 // An opener is enough of the credentials with which a file was opened to tell which thread should open it again.

@@ -27,7 +27,7 @@ type threadRecord struct {
 	Pending uint64                `kernel:"pending.signal"`
 	Restart uint64                `kernel:"restart_block.fn"`
 	// Security is the start of the security modules' data. The cast is to any structure's first member.
-	Security [8]uint64 `kernel:"cred.security>list_head:next"`
+	Security [8]uint64 `kernel:"real_cred.security>list_head:next"`
 	// The list of children is circular, so these are equal only if it is empty.
 	Child     uint64 `kernel:"children.next"`
 	NextChild uint64 `kernel:"children.next.next"`
@@ -57,9 +57,9 @@ type threadFixed struct {
 	MemoryPolicy       uint64 `kernel:"mempolicy|"`
 	Ring               uint64 `kernel:"io_uring|"`
 	CallDispatch       uint64 `kernel:"syscall_dispatch.selector|"`
-	ThreadKeyring      uint64 `kernel:"cred.thread_keyring|"`
-	ProcessKeyring     uint64 `kernel:"cred.process_keyring|"`
-	UserNamespaceLevel uint64 `kernel:"cred.user_ns.level"`
+	ThreadKeyring      uint64 `kernel:"real_cred.thread_keyring|"`
+	ProcessKeyring     uint64 `kernel:"real_cred.process_keyring|"`
+	UserNamespaceLevel uint64 `kernel:"real_cred.user_ns.level"`
 }
 
 // threadShared is the kernel's addresses of what every thread must share with the first.

@@ -34,7 +34,7 @@ func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) 
 	for _, a := range c.areas {
 		err := t.pagemap.scanWithout(without, a.Span, flags, func(r region) {
 			data.add(r.Span)
-			if r.categories&(isRegistered|isWritten) == isRegistered && !(frozen && a.FileChanged) {
+			if r.categories&(isRegistered|isWritten) == isRegistered && (!frozen || !a.FileChanged) {
 				clean.add(r.Span)
 			}
 		})
