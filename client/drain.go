@@ -126,6 +126,9 @@ type MoveEnded struct {
 	Cause        Cause
 	Name         string // the task's, when the event was sent
 	Cold         bool
+	// Engine carried a move that has committed. NotStandby says why that is not the standby, unless that is switched off.
+	Engine     Engine
+	NotStandby string
 }
 
 // HostEmptied says that a host's last move has committed.
@@ -302,15 +305,17 @@ func (d *drain) deliver(event *perchv1.DrainEvent) {
 
 func moveEndedFrom(m *perchv1.MoveEnded) MoveEnded {
 	return MoveEnded{
-		Mapping: addr.Mapping{ID: idFrom(m.Address), Locator: locatorFrom(m.Locator), Version: addr.Revision(m.Version), Epoch: m.Epoch},
-		MoveID:  addr.Revision(m.MoveId),
-		Name:    m.Name,
-		Cold:    m.Cold,
-		From:    m.From,
-		To:      m.To,
-		Outcome: outcomeFrom(m.Result.GetOutcome()),
-		Reason:  nameOf[Reason](m.Result.GetReason(), "REASON_"),
-		Detail:  m.Result.GetDetail(),
-		Cause:   causeFrom(m.Result.GetCause()),
+		Mapping:    addr.Mapping{ID: idFrom(m.Address), Locator: locatorFrom(m.Locator), Version: addr.Revision(m.Version), Epoch: m.Epoch},
+		MoveID:     addr.Revision(m.MoveId),
+		Name:       m.Name,
+		Cold:       m.Cold,
+		Engine:     engineFrom(m.Engine),
+		NotStandby: m.NotStandby,
+		From:       m.From,
+		To:         m.To,
+		Outcome:    outcomeFrom(m.Result.GetOutcome()),
+		Reason:     nameOf[Reason](m.Result.GetReason(), "REASON_"),
+		Detail:     m.Result.GetDetail(),
+		Cause:      causeFrom(m.Result.GetCause()),
 	}
 }

@@ -34,6 +34,9 @@ type TaskForecast struct {
 	Memory, Disk uint64
 	// Obstacle is why it is blocked, or would move cold.
 	Obstacle, Remedy string
+	// Engine would carry a live move, as far as the source can tell. NotStandby is as in MoveEnded.
+	Engine     Engine
+	NotStandby string
 }
 
 // CheckDrain is a dry run: it asks the sources and targets about each task, and freezes, cordons and reserves nothing.
@@ -48,6 +51,7 @@ func (c *Client) CheckDrain(ctx context.Context, r DrainRequest) (DrainForecast,
 		return TaskForecast{
 			ID: idFrom(t.Address), Name: t.Name, From: t.From, To: t.To, Method: nameOf[MoveMethod](t.Method, "MOVE_METHOD_"),
 			Memory: t.MemoryBytes, Disk: t.DiskBytes, Obstacle: t.Obstacle, Remedy: t.Remedy,
+			Engine: engineFrom(t.Engine), NotStandby: t.NotStandby,
 		}
 	})
 	return DrainForecast{answer.GetCanFinish(), tasks, answer.GetObstacles()}, err

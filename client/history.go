@@ -24,6 +24,9 @@ type Change struct {
 	Detail            string
 	Frozen            time.Duration // for the move that the change ends, if a host said
 	Cold              bool          // that move is
+	// Engine carried a move that has committed. NotStandby says why that is not the standby, unless that is switched off.
+	Engine     Engine
+	NotStandby string
 }
 
 // A History is a task's changes in the revisions above After and up to Through, oldest first.
@@ -87,6 +90,7 @@ func changeFrom(c *perchv1.TaskChange) Change {
 	change := Change{
 		Event: eventFrom(c.Event), Host: c.Host, Caller: c.Caller, RequestID: c.RequestId, Term: c.Term, Drain: c.Drain,
 		Cause: causeFrom(c.Cause), Detail: c.Detail, Frozen: time.Duration(c.FrozenUs) * time.Microsecond, Cold: c.Cold,
+		Engine: engineFrom(c.Engine), NotStandby: c.NotStandby,
 	}
 	if c.AppliedAt != 0 {
 		change.Time = time.Unix(c.AppliedAt, 0)

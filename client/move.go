@@ -64,7 +64,20 @@ const (
 	HasObstacle      Cause = "obstacle"      // found before any freeze
 	NoRoom           Cause = "no_room"       // at the target
 	DeadlineNear     Cause = "deadline_near" // the store cancelled it, to move the task cold
+	Fallback         Cause = "fallback"      // a standby could not carry the task, and the store begins the move again for CRIU
 )
+
+// An Engine carries a task's processes in a live move. It is empty for a task that has none, for another mover than
+// Perch's, and below cluster version 0.7.
+type Engine string
+
+// The engines.
+const (
+	Standby Engine = "standby" // builds a stopped copy on the target while the task runs
+	CRIU    Engine = "criu"
+)
+
+func engineFrom(e perchv1.Engine) Engine { return nameOf[Engine](e, "ENGINE_") }
 
 func causeFrom(c perchv1.Cause) Cause { return nameOf[Cause](c, "CAUSE_") }
 

@@ -19,7 +19,7 @@ const (
 // An Engine says what carries a task in a live move.
 type Engine struct {
 	Name EngineName `json:"name"`
-	// NotStandby says why that is not the standby, whose freeze is shorter.
+	// NotStandby says why that is not the standby, whose freeze is shorter. It is empty if the standby is switched off.
 	NotStandby string `json:"notStandby,omitempty"`
 }
 
@@ -50,5 +50,8 @@ func Fallback(err error) error {
 }
 
 type fallback struct{ error }
+
+// HasFallback marks the error for the agent's protocol, which knows nothing of movers.
+func (fallback) HasFallback() {}
 
 func (f fallback) Unwrap() []error { return []error{f.error, ErrFallback} }

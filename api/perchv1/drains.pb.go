@@ -541,8 +541,12 @@ type TaskForecast struct {
 	MemoryBytes uint64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	DiskBytes   uint64 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Why it is blocked or would move cold, and what would mend that. They are for people.
-	Obstacle      string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	Remedy        string `protobuf:"bytes,9,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Obstacle string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Remedy   string `protobuf:"bytes,9,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// What would carry a live move, as far as the source can tell.
+	Engine Engine `protobuf:"varint,10,opt,name=engine,proto3,enum=perch.v1.Engine" json:"engine,omitempty"`
+	// Why that is not the standby, for people. It is empty if the standby is switched off.
+	NotStandby    string `protobuf:"bytes,11,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +640,20 @@ func (x *TaskForecast) GetObstacle() string {
 func (x *TaskForecast) GetRemedy() string {
 	if x != nil {
 		return x.Remedy
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetEngine() Engine {
+	if x != nil {
+		return x.Engine
+	}
+	return Engine_ENGINE_UNSPECIFIED
+}
+
+func (x *TaskForecast) GetNotStandby() string {
+	if x != nil {
+		return x.NotStandby
 	}
 	return ""
 }
@@ -1263,7 +1281,7 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
 	"can_finish\x18\x02 \x01(\bR\tcanFinish\x12,\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x16.perch.v1.TaskForecastR\x05tasks\x12\x1c\n" +
-	"\tobstacles\x18\x04 \x03(\tR\tobstacles\"\x84\x02\n" +
+	"\tobstacles\x18\x04 \x03(\tR\tobstacles\"\xcf\x02\n" +
 	"\fTaskForecast\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1274,7 +1292,11 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12\x1a\n" +
 	"\bobstacle\x18\b \x01(\tR\bobstacle\x12\x16\n" +
-	"\x06remedy\x18\t \x01(\tR\x06remedy\"!\n" +
+	"\x06remedy\x18\t \x01(\tR\x06remedy\x12(\n" +
+	"\x06engine\x18\n" +
+	" \x01(\x0e2\x10.perch.v1.EngineR\x06engine\x12\x1f\n" +
+	"\vnot_standby\x18\v \x01(\tR\n" +
+	"notStandby\"!\n" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"U\n" +
 	"\x10GetDrainResponse\x12%\n" +
@@ -1381,6 +1403,7 @@ var file_perch_v1_drains_proto_goTypes = []any{
 	(*Host)(nil),                // 20: perch.v1.Host
 	(*PlanStep)(nil),            // 21: perch.v1.PlanStep
 	(*Result)(nil),              // 22: perch.v1.Result
+	(Engine)(0),                 // 23: perch.v1.Engine
 }
 var file_perch_v1_drains_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.Drain.state:type_name -> perch.v1.DrainState
@@ -1394,17 +1417,18 @@ var file_perch_v1_drains_proto_depIdxs = []int32{
 	22, // 8: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
 	5,  // 9: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
 	1,  // 10: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
-	2,  // 11: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
-	2,  // 12: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
-	21, // 13: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
-	16, // 14: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
-	22, // 15: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
-	22, // 16: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	23, // 11: perch.v1.TaskForecast.engine:type_name -> perch.v1.Engine
+	2,  // 12: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
+	2,  // 13: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
+	21, // 14: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
+	16, // 15: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
+	22, // 16: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
+	22, // 17: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_drains_proto_init() }

@@ -1172,7 +1172,11 @@ type MoveEnded struct {
 	// The task's name when the event is sent.
 	Name string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	// As in MoveStarted. If it aborted after the stop, the source started the task afresh.
-	Cold          bool `protobuf:"varint,10,opt,name=cold,proto3" json:"cold,omitempty"`
+	Cold bool `protobuf:"varint,10,opt,name=cold,proto3" json:"cold,omitempty"`
+	// What carried a move that has committed.
+	Engine Engine `protobuf:"varint,11,opt,name=engine,proto3,enum=perch.v1.Engine" json:"engine,omitempty"`
+	// Why that is not the standby, for people. It is empty if the standby is switched off.
+	NotStandby    string `protobuf:"bytes,12,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1279,20 @@ func (x *MoveEnded) GetCold() bool {
 		return x.Cold
 	}
 	return false
+}
+
+func (x *MoveEnded) GetEngine() Engine {
+	if x != nil {
+		return x.Engine
+	}
+	return Engine_ENGINE_UNSPECIFIED
+}
+
+func (x *MoveEnded) GetNotStandby() string {
+	if x != nil {
+		return x.NotStandby
+	}
+	return ""
 }
 
 // The host's last move has committed.
@@ -1981,7 +1999,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\amove_id\x18\x04 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
-	"\x04cold\x18\x06 \x01(\bR\x04cold\"\xfe\x01\n" +
+	"\x04cold\x18\x06 \x01(\bR\x04cold\"\xc9\x02\n" +
 	"\tMoveEnded\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1993,7 +2011,10 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04name\x18\t \x01(\tR\x04name\x12\x12\n" +
 	"\x04cold\x18\n" +
-	" \x01(\bR\x04cold\"!\n" +
+	" \x01(\bR\x04cold\x12(\n" +
+	"\x06engine\x18\v \x01(\x0e2\x10.perch.v1.EngineR\x06engine\x12\x1f\n" +
+	"\vnot_standby\x18\f \x01(\tR\n" +
+	"notStandby\"!\n" +
 	"\vHostEmptied\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x1e\n" +
 	"\bHostSafe\x12\x12\n" +
@@ -2098,7 +2119,8 @@ var file_perch_v1_moves_proto_goTypes = []any{
 	(*Result)(nil),             // 24: perch.v1.Result
 	(*Task)(nil),               // 25: perch.v1.Task
 	(*Host)(nil),               // 26: perch.v1.Host
-	(Cause)(0),                 // 27: perch.v1.Cause
+	(Engine)(0),                // 27: perch.v1.Engine
+	(Cause)(0),                 // 28: perch.v1.Cause
 }
 var file_perch_v1_moves_proto_depIdxs = []int32{
 	24, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
@@ -2121,16 +2143,17 @@ var file_perch_v1_moves_proto_depIdxs = []int32{
 	18, // 17: perch.v1.DrainEvent.progress:type_name -> perch.v1.DrainProgress
 	26, // 18: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
 	24, // 19: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
-	27, // 20: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
-	19, // 21: perch.v1.DrainProgress.copies:type_name -> perch.v1.CopyProgress
-	21, // 22: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
-	1,  // 23: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
-	24, // 24: perch.v1.DrainDone.result:type_name -> perch.v1.Result
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	27, // 20: perch.v1.MoveEnded.engine:type_name -> perch.v1.Engine
+	28, // 21: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
+	19, // 22: perch.v1.DrainProgress.copies:type_name -> perch.v1.CopyProgress
+	21, // 23: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
+	1,  // 24: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
+	24, // 25: perch.v1.DrainDone.result:type_name -> perch.v1.Result
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_moves_proto_init() }

@@ -2579,7 +2579,11 @@ type TaskChange struct {
 	// How long the move that it ends froze the task, if a host said.
 	FrozenUs uint64 `protobuf:"varint,26,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
 	// The move that it begins or ends is cold.
-	Cold          bool `protobuf:"varint,27,opt,name=cold,proto3" json:"cold,omitempty"`
+	Cold bool `protobuf:"varint,27,opt,name=cold,proto3" json:"cold,omitempty"`
+	// What carried the move that it commits.
+	Engine Engine `protobuf:"varint,28,opt,name=engine,proto3,enum=perch.v1.Engine" json:"engine,omitempty"`
+	// Why that is not the standby, for people. It is empty if the standby is switched off.
+	NotStandby    string `protobuf:"bytes,29,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2689,6 +2693,20 @@ func (x *TaskChange) GetCold() bool {
 		return x.Cold
 	}
 	return false
+}
+
+func (x *TaskChange) GetEngine() Engine {
+	if x != nil {
+		return x.Engine
+	}
+	return Engine_ENGINE_UNSPECIFIED
+}
+
+func (x *TaskChange) GetNotStandby() string {
+	if x != nil {
+		return x.NotStandby
+	}
+	return ""
 }
 
 var File_perch_v1_tasks_proto protoreflect.FileDescriptor
@@ -2882,7 +2900,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04name\x18\x06 \x01(\tR\x04name\"\xbc\x02\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\x87\x03\n" +
 	"\n" +
 	"TaskChange\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.perch.v1.WatchEventR\x05event\x12\x12\n" +
@@ -2897,7 +2915,10 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\x8a\x06\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold\x12(\n" +
+	"\x06engine\x18\x1c \x01(\x0e2\x10.perch.v1.EngineR\x06engine\x12\x1f\n" +
+	"\vnot_standby\x18\x1d \x01(\tR\n" +
+	"notStandby*\x8a\x06\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2987,6 +3008,7 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*NotLeader)(nil),              // 42: perch.v1.NotLeader
 	(*Host)(nil),                   // 43: perch.v1.Host
 	(Cause)(0),                     // 44: perch.v1.Cause
+	(Engine)(0),                    // 45: perch.v1.Engine
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
@@ -3024,11 +3046,12 @@ var file_perch_v1_tasks_proto_depIdxs = []int32{
 	34, // 32: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
 	31, // 33: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
 	44, // 34: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	45, // 35: perch.v1.TaskChange.engine:type_name -> perch.v1.Engine
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }

@@ -199,6 +199,8 @@ const (
 	Cause_CAUSE_NO_ROOM Cause = 14
 	// The store cancelled it, to move the task cold before the drain's deadline.
 	Cause_CAUSE_DEADLINE_NEAR Cause = 15
+	// A standby could not carry the task. The store begins the move again, and CRIU carries it.
+	Cause_CAUSE_FALLBACK Cause = 16
 )
 
 // Enum value maps for Cause.
@@ -220,6 +222,7 @@ var (
 		13: "CAUSE_OBSTACLE",
 		14: "CAUSE_NO_ROOM",
 		15: "CAUSE_DEADLINE_NEAR",
+		16: "CAUSE_FALLBACK",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -238,6 +241,7 @@ var (
 		"CAUSE_OBSTACLE":          13,
 		"CAUSE_NO_ROOM":           14,
 		"CAUSE_DEADLINE_NEAR":     15,
+		"CAUSE_FALLBACK":          16,
 	}
 )
 
@@ -266,6 +270,58 @@ func (x Cause) Number() protoreflect.EnumNumber {
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_perch_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
+// What carries a task's processes in a live move. It is unspecified for a task that has none,
+// for another mover than Perch's, and below cluster version 0.7.
+type Engine int32
+
+const (
+	Engine_ENGINE_UNSPECIFIED Engine = 0
+	// A stopped copy is built on the target while the task runs.
+	Engine_ENGINE_STANDBY Engine = 1
+	Engine_ENGINE_CRIU    Engine = 2
+)
+
+// Enum value maps for Engine.
+var (
+	Engine_name = map[int32]string{
+		0: "ENGINE_UNSPECIFIED",
+		1: "ENGINE_STANDBY",
+		2: "ENGINE_CRIU",
+	}
+	Engine_value = map[string]int32{
+		"ENGINE_UNSPECIFIED": 0,
+		"ENGINE_STANDBY":     1,
+		"ENGINE_CRIU":        2,
+	}
+)
+
+func (x Engine) Enum() *Engine {
+	p := new(Engine)
+	*p = x
+	return p
+}
+
+func (x Engine) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Engine) Descriptor() protoreflect.EnumDescriptor {
+	return file_perch_v1_types_proto_enumTypes[3].Descriptor()
+}
+
+func (Engine) Type() protoreflect.EnumType {
+	return &file_perch_v1_types_proto_enumTypes[3]
+}
+
+func (x Engine) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Engine.Descriptor instead.
+func (Engine) EnumDescriptor() ([]byte, []int) {
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 type TaskState int32
@@ -315,11 +371,11 @@ func (x TaskState) String() string {
 }
 
 func (TaskState) Descriptor() protoreflect.EnumDescriptor {
-	return file_perch_v1_types_proto_enumTypes[3].Descriptor()
+	return file_perch_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (TaskState) Type() protoreflect.EnumType {
-	return &file_perch_v1_types_proto_enumTypes[3]
+	return &file_perch_v1_types_proto_enumTypes[4]
 }
 
 func (x TaskState) Number() protoreflect.EnumNumber {
@@ -328,7 +384,7 @@ func (x TaskState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TaskState.Descriptor instead.
 func (TaskState) EnumDescriptor() ([]byte, []int) {
-	return file_perch_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type HostState int32
@@ -373,11 +429,11 @@ func (x HostState) String() string {
 }
 
 func (HostState) Descriptor() protoreflect.EnumDescriptor {
-	return file_perch_v1_types_proto_enumTypes[4].Descriptor()
+	return file_perch_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (HostState) Type() protoreflect.EnumType {
-	return &file_perch_v1_types_proto_enumTypes[4]
+	return &file_perch_v1_types_proto_enumTypes[5]
 }
 
 func (x HostState) Number() protoreflect.EnumNumber {
@@ -386,7 +442,7 @@ func (x HostState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HostState.Descriptor instead.
 func (HostState) EnumDescriptor() ([]byte, []int) {
-	return file_perch_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // The end of a write. A malformed request is an RPC error instead.
@@ -980,7 +1036,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x0fREASON_CONFLICT\x10\b\x12\x14\n" +
 	"\x10REASON_FORGOTTEN\x10\t\x12\x15\n" +
 	"\x11REASON_STALE_TERM\x10\n" +
-	"*\x82\x03\n" +
+	"*\x96\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_CANCELLED\x10\x01\x12\x17\n" +
@@ -998,7 +1054,12 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x11CAUSE_TASK_FAILED\x10\f\x12\x12\n" +
 	"\x0eCAUSE_OBSTACLE\x10\r\x12\x11\n" +
 	"\rCAUSE_NO_ROOM\x10\x0e\x12\x17\n" +
-	"\x13CAUSE_DEADLINE_NEAR\x10\x0f*\xb1\x01\n" +
+	"\x13CAUSE_DEADLINE_NEAR\x10\x0f\x12\x12\n" +
+	"\x0eCAUSE_FALLBACK\x10\x10*E\n" +
+	"\x06Engine\x12\x16\n" +
+	"\x12ENGINE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eENGINE_STANDBY\x10\x01\x12\x0f\n" +
+	"\vENGINE_CRIU\x10\x02*\xb1\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_STATE_RUNNING\x10\x01\x12\x15\n" +
@@ -1026,27 +1087,28 @@ func file_perch_v1_types_proto_rawDescGZIP() []byte {
 	return file_perch_v1_types_proto_rawDescData
 }
 
-var file_perch_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_perch_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_perch_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_perch_v1_types_proto_goTypes = []any{
 	(Outcome)(0),      // 0: perch.v1.Outcome
 	(Reason)(0),       // 1: perch.v1.Reason
 	(Cause)(0),        // 2: perch.v1.Cause
-	(TaskState)(0),    // 3: perch.v1.TaskState
-	(HostState)(0),    // 4: perch.v1.HostState
-	(*Result)(nil),    // 5: perch.v1.Result
-	(*NotLeader)(nil), // 6: perch.v1.NotLeader
-	(*Task)(nil),      // 7: perch.v1.Task
-	(*OpenMove)(nil),  // 8: perch.v1.OpenMove
-	(*Host)(nil),      // 9: perch.v1.Host
+	(Engine)(0),       // 3: perch.v1.Engine
+	(TaskState)(0),    // 4: perch.v1.TaskState
+	(HostState)(0),    // 5: perch.v1.HostState
+	(*Result)(nil),    // 6: perch.v1.Result
+	(*NotLeader)(nil), // 7: perch.v1.NotLeader
+	(*Task)(nil),      // 8: perch.v1.Task
+	(*OpenMove)(nil),  // 9: perch.v1.OpenMove
+	(*Host)(nil),      // 10: perch.v1.Host
 }
 var file_perch_v1_types_proto_depIdxs = []int32{
 	0, // 0: perch.v1.Result.outcome:type_name -> perch.v1.Outcome
 	1, // 1: perch.v1.Result.reason:type_name -> perch.v1.Reason
 	2, // 2: perch.v1.Result.cause:type_name -> perch.v1.Cause
-	3, // 3: perch.v1.Task.state:type_name -> perch.v1.TaskState
-	8, // 4: perch.v1.Task.move:type_name -> perch.v1.OpenMove
-	4, // 5: perch.v1.Host.state:type_name -> perch.v1.HostState
+	4, // 3: perch.v1.Task.state:type_name -> perch.v1.TaskState
+	9, // 4: perch.v1.Task.move:type_name -> perch.v1.OpenMove
+	5, // 5: perch.v1.Host.state:type_name -> perch.v1.HostState
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -1064,7 +1126,7 @@ func file_perch_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_types_proto_rawDesc), len(file_perch_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,

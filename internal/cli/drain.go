@@ -120,23 +120,25 @@ type drainView struct {
 }
 
 type drainEventJSON struct {
-	Event   string         `json:"event"`
-	Hosts   []hostRow      `json:"hosts,omitempty"`
-	Tasks   *int           `json:"tasks,omitempty"`
-	Host    string         `json:"host,omitempty"`
-	Address addr.ID        `json:"address,omitzero"`
-	Name    string         `json:"name,omitempty"`
-	MoveID  addr.Revision  `json:"move_id,omitzero"`
-	From    string         `json:"from,omitempty"`
-	To      string         `json:"to,omitempty"`
-	Version addr.Revision  `json:"version,omitzero"`
-	Outcome client.Outcome `json:"outcome,omitempty"`
-	Reason  client.Reason  `json:"reason,omitempty"`
-	Detail  string         `json:"detail,omitempty"`
-	Cause   client.Cause   `json:"cause,omitempty"`
-	ID      string         `json:"id,omitempty"`
-	Waits   []waitRow      `json:"waits,omitempty"`
-	Cold    bool           `json:"cold,omitempty"`
+	Event      string         `json:"event"`
+	Hosts      []hostRow      `json:"hosts,omitempty"`
+	Tasks      *int           `json:"tasks,omitempty"`
+	Host       string         `json:"host,omitempty"`
+	Address    addr.ID        `json:"address,omitzero"`
+	Name       string         `json:"name,omitempty"`
+	MoveID     addr.Revision  `json:"move_id,omitzero"`
+	From       string         `json:"from,omitempty"`
+	To         string         `json:"to,omitempty"`
+	Version    addr.Revision  `json:"version,omitzero"`
+	Outcome    client.Outcome `json:"outcome,omitempty"`
+	Reason     client.Reason  `json:"reason,omitempty"`
+	Detail     string         `json:"detail,omitempty"`
+	Cause      client.Cause   `json:"cause,omitempty"`
+	ID         string         `json:"id,omitempty"`
+	Waits      []waitRow      `json:"waits,omitempty"`
+	Cold       bool           `json:"cold,omitempty"`
+	Engine     client.Engine  `json:"engine,omitempty"`
+	NotStandby string         `json:"not_standby,omitempty"`
 	*progressRow
 }
 
@@ -172,6 +174,7 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 		record = drainEventJSON{
 			Event: "move_ended", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To,
 			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Cold: e.Cold,
+			Engine: e.Engine, NotStandby: e.NotStandby,
 		}
 		if e.Outcome == client.Committed || e.Outcome == client.Lost {
 			v.ended++

@@ -10,15 +10,17 @@ import (
 )
 
 type forecastRow struct {
-	ID       addr.ID           `json:"address"`
-	Name     string            `json:"name,omitempty"`
-	From     string            `json:"from"`
-	To       string            `json:"to,omitempty"`
-	Method   client.MoveMethod `json:"method"`
-	Memory   uint64            `json:"memory_bytes"`
-	Disk     uint64            `json:"disk_bytes"`
-	Obstacle string            `json:"obstacle,omitempty"`
-	Remedy   string            `json:"remedy,omitempty"`
+	ID         addr.ID           `json:"address"`
+	Name       string            `json:"name,omitempty"`
+	From       string            `json:"from"`
+	To         string            `json:"to,omitempty"`
+	Method     client.MoveMethod `json:"method"`
+	Memory     uint64            `json:"memory_bytes"`
+	Disk       uint64            `json:"disk_bytes"`
+	Obstacle   string            `json:"obstacle,omitempty"`
+	Remedy     string            `json:"remedy,omitempty"`
+	Engine     client.Engine     `json:"engine,omitempty"`
+	NotStandby string            `json:"not_standby,omitempty"`
 }
 
 func (r forecastRow) cells() []any {
@@ -28,7 +30,7 @@ func (r forecastRow) cells() []any {
 		}
 		return humanize.IBytes(bytes)
 	}
-	return []any{r.ID, r.Name, r.From, r.To, r.Method, size(r.Memory), size(r.Disk)}
+	return []any{r.ID, r.Name, r.From, r.To, r.Method, size(r.Memory), size(r.Disk), r.Engine}
 }
 
 // showForecast prints a dry run, and fails if the drain could not finish.
@@ -54,11 +56,14 @@ func (a *app) showForecast(f client.DrainForecast) error {
 }
 
 func (a *app) sayForecast(f client.DrainForecast, rows []forecastRow) error {
-	errs := []error{printSlice(a, []string{"ADDRESS", "NAME", "FROM", "TO", "MOVE", "MEMORY", "DISK"}, rows...), a.say("")}
+	errs := []error{printSlice(a, []string{"ADDRESS", "NAME", "FROM", "TO", "MOVE", "MEMORY", "DISK", "ENGINE"}, rows...), a.say("")}
 	methods := make(map[client.MoveMethod]int)
 	for _, r := range rows {
 		if methods[r.Method]++; r.Obstacle != "" {
 			errs = append(errs, a.say("%s: %s.", cmp.Or(r.Name, r.ID.String()), r.Obstacle))
+		}
+		if r.NotStandby != "" {
+			errs = append(errs, a.say("%s would move by CRIU: %s.", cmp.Or(r.Name, r.ID.String()), r.NotStandby))
 		}
 		if r.Remedy != "" {
 			errs = append(errs, a.say("  Remedy: %s.", r.Remedy))

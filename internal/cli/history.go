@@ -13,16 +13,18 @@ import (
 
 type changeRow struct {
 	eventJSON
-	Host      string       `json:"host,omitempty"`
-	Time      time.Time    `json:"time,omitzero"`
-	Caller    string       `json:"caller,omitempty"`
-	RequestID string       `json:"request_id,omitempty"`
-	Term      uint64       `json:"term,omitempty"`
-	Drain     string       `json:"drain,omitempty"`
-	Cause     client.Cause `json:"cause,omitempty"`
-	Detail    string       `json:"detail,omitempty"`
-	FrozenUs  int64        `json:"frozen_us,omitempty"`
-	Cold      bool         `json:"cold,omitempty"`
+	Host       string        `json:"host,omitempty"`
+	Time       time.Time     `json:"time,omitzero"`
+	Caller     string        `json:"caller,omitempty"`
+	RequestID  string        `json:"request_id,omitempty"`
+	Term       uint64        `json:"term,omitempty"`
+	Drain      string        `json:"drain,omitempty"`
+	Cause      client.Cause  `json:"cause,omitempty"`
+	Detail     string        `json:"detail,omitempty"`
+	FrozenUs   int64         `json:"frozen_us,omitempty"`
+	Cold       bool          `json:"cold,omitempty"`
+	Engine     client.Engine `json:"engine,omitempty"`
+	NotStandby string        `json:"not_standby,omitempty"`
 }
 
 func (r changeRow) cells() []any {
@@ -44,7 +46,11 @@ func (r changeRow) cells() []any {
 	if r.Cold {
 		event += " (cold)"
 	}
-	return []any{when, r.Revision, event, r.Host, r.Locator, epoch, r.Caller, request, frozen, r.Detail, r.Name}
+	detail := r.Detail
+	if r.Engine != "" {
+		detail = strings.TrimSuffix(fmt.Sprintf("by %s: %s", r.Engine, r.NotStandby), ": ")
+	}
+	return []any{when, r.Revision, event, r.Host, r.Locator, epoch, r.Caller, request, frozen, detail, r.Name}
 }
 
 func (a *app) taskHistoryCommand() *cobra.Command {
@@ -68,7 +74,7 @@ func (a *app) taskHistoryCommand() *cobra.Command {
 		}
 		rows := make([]changeRow, len(h.Changes))
 		for i, c := range h.Changes {
-			rows[i] = changeRow{newEventJSON(c.Event), c.Host, c.Time.UTC(), c.Caller, c.RequestID, c.Term, c.Drain, c.Cause, c.Detail, c.Frozen.Microseconds(), c.Cold}
+			rows[i] = changeRow{newEventJSON(c.Event), c.Host, c.Time.UTC(), c.Caller, c.RequestID, c.Term, c.Drain, c.Cause, c.Detail, c.Frozen.Microseconds(), c.Cold, c.Engine, c.NotStandby}
 		}
 		return printSlice(a, []string{"TIME", "REVISION", "EVENT", "HOST", "LOCATOR", "EPOCH", "CALLER", "REQUEST", "FROZEN", "CAUSE", "NAME"}, rows...)
 	})

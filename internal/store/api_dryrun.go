@@ -52,6 +52,7 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 		res.Tasks = append(res.Tasks, &perchv1.TaskForecast{
 			Address: f.Task.String(), Name: f.Name, From: f.From.Name, To: f.Target, Method: moveMethods[f.Method],
 			MemoryBytes: f.Size.Memory, DiskBytes: f.Size.Disk, Obstacle: f.Obstacle, Remedy: f.Remedy,
+			Engine: engines[f.Engine.Name], NotStandby: f.Engine.NotStandby,
 		})
 	}
 	return respond(res, err)

@@ -6,6 +6,7 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
 )
 
 var drainModes = [...]perchv1.DrainMode{
@@ -43,6 +44,7 @@ var causes = map[state.Cause]perchv1.Cause{
 	state.Obstacle:         perchv1.Cause_CAUSE_OBSTACLE,
 	state.NoRoom:           perchv1.Cause_CAUSE_NO_ROOM,
 	state.DeadlineNear:     perchv1.Cause_CAUSE_DEADLINE_NEAR,
+	state.Fallback:         perchv1.Cause_CAUSE_FALLBACK,
 }
 
 func waitMessage(w driver.Wait) *perchv1.DrainWait {
@@ -125,6 +127,7 @@ func drainEvent(e state.Event, name, from, to string) *perchv1.DrainEvent {
 			Address: e.Task.ID.String(), Name: name, From: from, To: to, MoveId: uint64(e.Move),
 			Result:  result(state.Outcome{Status: e.Status, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Revision: e.Revision}),
 			Locator: locatorText(e.Task.Locator), Version: uint64(e.Task.Version), Epoch: e.Task.Epoch, Cold: e.Cold,
+			Engine: engines[e.Engine.Name], NotStandby: e.Engine.NotStandby,
 		}}
 	case state.HostEmptied:
 		out.Event = &perchv1.DrainEvent_HostEmptied{HostEmptied: &perchv1.HostEmptied{Host: from}}
@@ -165,4 +168,7 @@ func (s service) describeDrains(now time.Time, res *perchv1.StatusResponse) {
 func explainChange(c *perchv1.TaskChange, why state.Why) {
 	c.Caller, c.RequestId, c.Term, c.Drain, c.Cold = why.Caller, why.RequestID, why.Term, why.Drain, why.Cold
 	c.Cause, c.Detail, c.FrozenUs = causes[why.Cause], why.Detail, uint64(why.Frozen.Microseconds())
+	c.Engine, c.NotStandby = engines[why.Engine.Name], why.Engine.NotStandby
 }
+
+var engines = map[wire.EngineName]perchv1.Engine{wire.Standby: perchv1.Engine_ENGINE_STANDBY, wire.CRIU: perchv1.Engine_ENGINE_CRIU}

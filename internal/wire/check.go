@@ -98,6 +98,8 @@ type Assessment struct {
 	Paths []string
 	// Demands come only from a target.
 	Demands []Demand
+	// Engine is set only without an Obstacle, whose room it takes.
+	Engine Engine
 }
 
 // A Demand is what a task's files would take of one file system.
@@ -113,7 +115,7 @@ const MaxDemands = 16
 // AddPaths takes as many as fit in a message, beside the obstacle and its remedy.
 func (a *Assessment) AddPaths(paths []string) {
 	const spare, lengthSize = 64, 2
-	room := spare + 2*MaxDetail - min(len(a.Obstacle), MaxDetail) - min(len(a.Remedy), MaxDetail)
+	room := spare + 2*MaxDetail - min(len(a.Obstacle), MaxDetail) - min(len(a.Remedy), MaxDetail) - min(len(a.Engine.NotStandby), MaxDetail)
 	for _, path := range paths {
 		if size := lengthSize + len(path); size <= room && len(path) <= MaxDetail {
 			a.Paths, room = append(a.Paths, path), room-size
@@ -227,6 +229,10 @@ func (m *CheckReply) code(c *coder) {
 				varint(c, &d.Device)
 				varint(c, &d.Need)
 				varint(c, &d.Free)
+			})
+			later(c, func() {
+				u8(c, &m.Assessment.Engine.Name)
+				detail(c, &m.Assessment.Engine.NotStandby)
 			})
 		})
 	})

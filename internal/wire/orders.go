@@ -189,13 +189,14 @@ const (
 	CauseTaskGone                          // the source no longer has a live task
 	CauseObstacle                          // the source found, before the freeze, that the task cannot move in this way
 	CauseNoRoom                            // the target lacks the memory or the disk
+	CauseFallback                          // an engine has failed at either host, and the source will use another; it needs cluster version 0.7
 )
 
 func (c Cause) String() string {
 	names := [...]string{
 		"no cause was given", "the move was cancelled", "an agent restarted", "the target does not answer", "the target is too slow",
 		"the target could not prepare", "the restore failed", "the task could not be resumed", "the checkpoint failed",
-		"the task has ended on its source", "the task cannot move", "the target has no room",
+		"the task has ended on its source", "the task cannot move", "the target has no room", "the task needs another engine",
 	}
 	if int(c) >= len(names) {
 		return "a cause that this build does not know"
@@ -221,17 +222,22 @@ type MoveReport struct {
 	Checkpoint bool
 	// Unstopped says that a move which was ordered cold has stopped nothing. Only cluster version 0.5 orders any.
 	Unstopped bool
+	// Engine goes with Running, which has no Detail. It needs cluster version 0.7.
+	Engine Engine
 }
 
 // Size returns the bytes that the report takes of MovesRoom.
-func (r *MoveReport) Size() int { return 8 + 1 + 1 + 2 + len(r.Detail) + 8 }
+func (r *MoveReport) Size() int { return 8 + 1 + 1 + 2 + len(r.Detail) + len(r.Engine.NotStandby) + 8 }
 
 // These are a MoveReport's flags, in the byte of its state.
 const checkpointBit, unstoppedBit = 0x80, 0x40
 
+// The name of its engine is in that byte too.
+const engineShift, engineBits = 4, 0x30
+
 func moveReport(c *coder, r *MoveReport) {
 	u64(c, &r.Move)
-	state := r.State
+	state := r.State | MoveState(r.Engine.Name<<engineShift)
 	if r.Checkpoint {
 		state |= checkpointBit
 	}
@@ -239,11 +245,16 @@ func moveReport(c *coder, r *MoveReport) {
 		state |= unstoppedBit
 	}
 	if u8(c, &state); c.reading {
-		r.State, r.Checkpoint, r.Unstopped = state&^(checkpointBit|unstoppedBit), state&checkpointBit != 0, state&unstoppedBit != 0
+		r.State, r.Checkpoint, r.Unstopped = state&^(checkpointBit|unstoppedBit|engineBits), state&checkpointBit != 0, state&unstoppedBit != 0
+		r.Engine.Name = EngineName(state & engineBits >> engineShift)
 		c.bad = c.bad || r.State == 0 || r.State > Discarded
 	}
 	u8(c, &r.Cause)
-	detail(c, &r.Detail)
+	if r.Engine.Name == 0 {
+		detail(c, &r.Detail)
+	} else {
+		detail(c, &r.Engine.NotStandby)
+	}
 	u64(c, &r.Frozen)
 }
 

@@ -12,7 +12,7 @@ var _ = pin([]layout{
 		"0000000000000001" + "0000000000000003" + "0000000000000002" + "01" + "0001" + "04" + someMappingHex + "0000000000000005" + "0000000000000006" + "00016b" + "0000" + "0000000000000008",
 	},
 	{
-		&Report{Incarnation: 1, Applied: 2, Quiet: 3 * time.Nanosecond, Queued: true, Trip: 7, Moves: []MoveReport{{4, Kept, CauseTargetSlow, "x", 5, false, false}}, Failed: []addr.Mapping{someMapping}, Challenge: 8},
+		&Report{Incarnation: 1, Applied: 2, Quiet: 3 * time.Nanosecond, Queued: true, Trip: 7, Moves: []MoveReport{{4, Kept, CauseTargetSlow, "x", 5, false, false, Engine{}}}, Failed: []addr.Mapping{someMapping}, Challenge: 8},
 		"0000000000000001" + "0000000000000002" + "0000000000000003" + "01" + "0000000000000007" + "0001" + "0000000000000004" + "01" + "04" + "000178" + "0000000000000005" +
 			"0001" + someMappingHex + "0000000000000008",
 	},

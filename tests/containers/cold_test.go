@@ -21,7 +21,7 @@ func (m *machine) runcRun(annotations map[string]string) addr.ID {
 	m.write("layer", "%s", layer())
 	m.run("sh", "-ec", `mkdir -p "$0/rootfs"; tar -xf "$1" -C "$0/rootfs"; runc spec --bundle "$0"`, bundle, m.path("layer"))
 	config := must(runc.ReadConfig(bundle))
-	config.Process.Terminal, config.Process.Args, config.Root.Readonly, config.Annotations = false, server(7), false, annotations
+	config.Process.Terminal, config.Process.Args, config.Root.Readonly, config.Annotations = false, m.command(), false, annotations
 	runc.JoinNetwork(config, "/run/netns/web")
 	m.check(runc.WriteConfig(bundle, config))
 	m.spawn("web.log", "sh", "-c", `: | perch-runc run --bundle "$0" web 2>&1 | cat`, bundle)

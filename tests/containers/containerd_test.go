@@ -45,7 +45,7 @@ func (m *machine) ctrRunWithCNI(flags ...string) addr.ID {
 		done
 		mkdir -p /etc/cni/net.d /opt/cni/bin; mount -t tmpfs tmpfs /etc/cni/net.d; ln -sf "$1" /opt/cni/bin/perch
 		echo "$0" >/etc/cni/net.d/perch.conf`, m.plugin(), m.path("bin/perch"))
-	m.ctrRunAnywhere("web", server(7), append(flags, "--cni"))
+	m.ctrRunAnywhere("web", m.command(), append(flags, "--cni"))
 	return must(mover.Tasks(m.inside(namespaceDir)))[0].ID
 }
 

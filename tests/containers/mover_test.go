@@ -105,7 +105,9 @@ func newTraveller(s *site, id addr.ID) *traveller {
 	if !s.cold {
 		v.checkMemory = v.sh.hoard()
 	}
-	v.sh.do(fmt.Sprintf("{ sleep 3600; echo woken >>%s/life; } </dev/null >/dev/null 2>&1 & :", v.data), "")
+	if !s.oneProcess {
+		v.sh.do(fmt.Sprintf("{ sleep 3600; echo woken >>%s/life; } </dev/null >/dev/null 2>&1 & :", v.data), "")
+	}
 	return v
 }
 
@@ -118,6 +120,9 @@ func (v *traveller) try(what string) error {
 		v.Fatalf("%s: the task is %s: %v", what, task.State, err)
 	} else if task.Host != v.at.name {
 		v.at = v.other(v.at)
+		if last := v.lastChanges(v.id, 1)[0]; v.oneProcess && last.Engine != client.Standby {
+			v.Fatalf("%s: no standby has carried it: %s", what, last.NotStandby)
+		}
 	}
 	v.eventually(what+": the movers have ended", func() bool {
 		return !v.a.runs(moverWords) && !v.b.runs(moverWords) && !v.other(v.at).runs(supervisorWords)
@@ -178,8 +183,8 @@ func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
 	killAtEveryStep(t, runtimes["podman"], cold)
 }
 
-func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*site, addr.ID), cold bool) {
-	s, id := start(t, withKillableMovers)
+func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*site, addr.ID), cold bool, options ...func(*machine)) {
+	s, id := start(t, append(options, withKillableMovers)...)
 	s.cold = cold
 	v := newTraveller(s, id)
 	v.check(v.try("the first move"))

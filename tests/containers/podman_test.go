@@ -77,7 +77,7 @@ func (m *machine) addressOf(name string) addr.ID {
 // podmanRun starts the container "web", with the volume "data".
 func (m *machine) podmanRun(flags ...string) addr.ID {
 	m.Helper()
-	m.run(slices.Concat(strings.Fields("podman run --detach --name web --network perch --volume data:/data"), flags, []string{m.image}, server(7))...)
+	m.run(slices.Concat(strings.Fields("podman run --detach --name web --network perch --volume data:/data"), flags, []string{m.image}, m.command())...)
 	return m.addressOf("web")
 }
 

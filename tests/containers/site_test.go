@@ -53,13 +53,14 @@ func need(t testing.TB) {
 // A site is a cluster with two machines for containers, and a third host for the test's own connections.
 type site struct {
 	testing.TB
-	a, b     *machine
-	dir      string // which all machines see
-	keys     string
-	image    string // in a registry of the test's own
-	cold     bool   // for the moves that follow
-	store    *client.Client
-	outsider *os.File // the network namespace of a task on the third host
+	a, b       *machine
+	dir        string // which all machines see
+	keys       string
+	image      string // in a registry of the test's own
+	cold       bool   // for the moves that follow
+	oneProcess bool   // is all that the container "web" has
+	store      *client.Client
+	outsider   *os.File // the network namespace of a task on the third host
 }
 
 func newSite(t *testing.T, options ...func(*machine)) *site {

@@ -28,8 +28,10 @@ func wantsStandby() error {
 	if name == mover.Standby || name == "" && defaultEngine == mover.Standby {
 		return nil
 	}
-	return fmt.Errorf("the source's %s is not %s", EngineVariable, mover.Standby)
+	return errSwitchedOff
 }
+
+var errSwitchedOff = errors.New("the standby is switched off")
 
 var standbyEngine = sync.OnceValues(standby.Open)
 
@@ -109,10 +111,13 @@ func checkNoLoop() error {
 }
 
 func engineFor(notStandby error) mover.Engine {
-	if notStandby != nil {
-		return mover.Engine{Name: mover.CRIU, NotStandby: notStandby.Error()}
+	switch {
+	case notStandby == nil:
+		return mover.Engine{Name: mover.Standby}
+	case errors.Is(notStandby, errSwitchedOff):
+		return mover.Engine{Name: mover.CRIU}
 	}
-	return mover.Engine{Name: mover.Standby}
+	return mover.Engine{Name: mover.CRIU, NotStandby: notStandby.Error()}
 }
 
 // engineStream names the engine, beside the carriers' first copy. A move that may have a host of 0.6 lacks it.

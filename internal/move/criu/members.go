@@ -155,11 +155,17 @@ func (c *Container) checkNamespaces() error {
 	return nil
 }
 
-// PauseProcesses returns the first process of the pod's pause container, if there is one. It follows Trees or Adopt.
+// PauseProcesses returns the first process of the pod's pause container, if there is one, and any standbys. Those have the
+// task's files mounted, and do not use them. It follows Trees or Adopt.
 func (c *Container) PauseProcesses() (pids []int) {
 	for _, m := range c.found {
 		if m.noted.Pause {
 			pids = append(pids, m.record.Root())
+		}
+	}
+	for _, m := range c.members {
+		if m.byStandby {
+			pids = append(pids, m.root)
 		}
 	}
 	return pids

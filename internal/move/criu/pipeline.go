@@ -309,7 +309,9 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	if err := p.receive(head, streams); err != nil {
 		return err
 	}
-	mover.UsesEngine(ctx, p.engine)
+	if p.engine.Name != "" {
+		mover.UsesEngine(ctx, p.engine)
+	}
 	if p.engine.Name != mover.Standby {
 		if err := p.readyRestore(ctx, t); err != nil {
 			return err

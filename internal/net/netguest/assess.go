@@ -102,6 +102,9 @@ func assessmentOf(report mover.Report) wire.Assessment {
 		}
 	}
 	a.Obstacle, a.Remedy = strings.Join(reasons, "; "), strings.Join(slices.Compact(remedies), "; ")
+	if a.Obstacle == "" {
+		a.Engine = engineOf(report.Engine)
+	}
 	a.AddPaths(report.Paths)
 	switch {
 	case report.ColdPolicy == mover.ForbidCold:

@@ -225,6 +225,9 @@ func (g *guest) resumeProcesses() error {
 func (g *guest) undoCheckpoint(refusal error) error {
 	e := g.ending
 	e.resumed, e.Task.Untouched = true, errors.Is(refusal, mover.ErrUntouched)
+	if errors.Is(refusal, mover.ErrFallback) {
+		e.Task.Fallback = refusal.Error()
+	}
 	err := g.giveResume()
 	if err == nil || e.Task.Untouched {
 		return refusal

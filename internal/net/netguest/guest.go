@@ -124,6 +124,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		return
 	}
 	stamp.At("agent: resume")
+	g.noteFallback()
 	g.waking = true
 	adopted, late := g.device == nil, !g.frozenAt.IsZero() && now.Sub(g.frozenAt) > longFreeze
 	revived := g.revived

@@ -116,6 +116,7 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 func (g *guest) Stay(time.Time) {
 	if g.way == carried {
 		g.tap.Stay()
+		g.noteFallback()
 		g.runtime.later(g.port.ID(), func() {
 			_ = g.resumeProcesses() // it has logged a failure, and they never stopped
 			g.closeEnding()
@@ -317,7 +318,7 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	if err := g.learnPeers(preface); err != nil {
 		return err
 	}
-	if err := run(ctx, g.ending, r.cfg.Mover.PrepareRestore, preface); err != nil {
+	if err := run(g.hearingEngine(ctx), g.ending, r.cfg.Mover.PrepareRestore, preface); err != nil {
 		return err
 	}
 	return g.learnAttachment()

@@ -41,6 +41,8 @@ type Forecast struct {
 	Size   wire.Resources
 	// Obstacle is why it is blocked, or goes cold.
 	Obstacle, Remedy string
+	// Engine would carry a live move, as far as the source can tell.
+	Engine wire.Engine
 
 	assessment wire.Assessment
 }
@@ -159,6 +161,9 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 		}
 	} else if a.Pinned() && a.Cold.Possible() {
 		f.Remedy = cmp.Or(f.Remedy, "remove that") + ", or allow a cold move"
+	}
+	if f.Method == Live {
+		f.Engine = a.Engine
 	}
 	if f.Method != Blocked {
 		f.Target = to.Name

@@ -27,6 +27,8 @@ const (
 	Obstacle
 	NoRoom
 	DeadlineNear
+	// Fallback needs edition 5.
+	Fallback
 )
 
 var hostCauses = map[wire.Cause]Cause{
@@ -41,6 +43,7 @@ var hostCauses = map[wire.Cause]Cause{
 	wire.CauseTaskGone:         TaskFailed,
 	wire.CauseObstacle:         Obstacle,
 	wire.CauseNoRoom:           NoRoom,
+	wire.CauseFallback:         Fallback,
 }
 
 // causesBefore3 stand in for those that edition 2 lacks.
@@ -80,6 +83,8 @@ func (c Cause) explain(from, to *Host) string {
 		return fmt.Sprintf("host %q has no room for the task", to.Name)
 	case DeadlineNear:
 		return "the drain's deadline leaves time only for a cold move"
+	case Fallback:
+		return "the task needs another engine"
 	default:
 		return ""
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 // EventType says what an Event reports.
@@ -35,8 +36,9 @@ type Event struct {
 	Move     addr.Revision
 	Revision addr.Revision // the store's, after the event
 	Detail   string
-	Group    string // of the task, in the drain's plan
-	Cold     bool   // the move is
+	Group    string      // of the task, in the drain's plan
+	Cold     bool        // the move is
+	Engine   wire.Engine // of a move that has committed, if its target said
 }
 
 func codeEvent(c *codec, e *Event) {
@@ -54,6 +56,7 @@ func codeEvent(c *codec, e *Event) {
 		text(c, &e.Group)
 	})
 	added(c, edition3, func() { flag(c, &e.Cold) })
+	codeEngine(c, &e.Engine)
 }
 
 // Sequence returns the number of the latest event.

@@ -125,7 +125,7 @@ func TestChangesSayWhoAskedAndWhy(t *testing.T) {
 	w.Machine = restore(t, snapshot(t, w.Machine))
 	for revision, want := range map[addr.Revision]Why{
 		move:                 {Origin: asker, Drain: "d"},
-		aborted:              {asker, "d", CheckpointFailed, "host \"h0\" could not checkpoint the task: disk \ufffdfull", 7, false},
+		aborted:              {asker, "d", CheckpointFailed, "host \"h0\" could not checkpoint the task: disk \ufffdfull", 7, false, wire.Engine{}},
 		w.task(task).Version: {Origin: killer, Cause: HostGone, Detail: `host "h0" is gone`},
 	} {
 		if got := w.Why(revision); got != want {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 // Origin says who asked for a command. It is no part of a request's identity, so a standby may repeat a
@@ -37,6 +38,7 @@ type Why struct {
 	Detail string
 	Frozen time.Duration // for the move that the change ends, if a host said
 	Cold   bool          // the move stops the task, and starts it afresh
+	Engine wire.Engine   // of the move that the change commits, if its target said
 }
 
 func codeWhy(c *codec, w *Why) {
@@ -46,6 +48,7 @@ func codeWhy(c *codec, w *Why) {
 	text(c, &w.Detail)
 	number(c, &w.Frozen)
 	added(c, edition3, func() { flag(c, &w.Cold) })
+	codeEngine(c, &w.Engine)
 }
 
 // A note explains the changes from its revision up to the next note's. Notes are evidence for people and

@@ -23,6 +23,7 @@ type MoveReport struct {
 	Frozen      time.Duration
 	Checkpoint  bool // see wire.MoveReport
 	Unstopped   bool // likewise
+	Engine      wire.Engine
 }
 
 // Printable cleans a host's text, which may quote a user's program.
@@ -41,10 +42,17 @@ func (m *Machine) NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveRepo
 	if m.edition < edition3 {
 		cause = cmp.Or(causesBefore3[cause], cause)
 	}
+	engine := wire.Engine{Name: mv.Engine.Name, NotStandby: Printable(mv.Engine.NotStandby)}
+	if m.edition < edition5 {
+		engine = wire.Engine{}
+		if cause == Fallback {
+			cause = CheckpointFailed
+		}
+	}
 	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
 		Cause: cause, Detail: Printable(mv.Detail), Frozen: max(mv.Frozen, 0), Checkpoint: mv.Checkpoint && m.edition >= edition3,
-		Unstopped: mv.Unstopped && m.edition >= edition3,
+		Unstopped: mv.Unstopped && m.edition >= edition3, Engine: engine,
 	}
 }
 
@@ -64,6 +72,14 @@ func (op *MoveReport) code(c *codec) {
 	added(c, edition3, func() {
 		flag(c, &op.Checkpoint)
 		flag(c, &op.Unstopped)
+	})
+	codeEngine(c, &op.Engine)
+}
+
+func codeEngine(c *codec, e *wire.Engine) {
+	added(c, edition5, func() {
+		number(c, &e.Name)
+		text(c, &e.NotStandby)
 	})
 }
 
@@ -143,7 +159,7 @@ func (op *MoveReport) apply(m *Machine, _ request) Outcome {
 }
 
 func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
-	e := ending{Status: status, Frozen: max(op.Frozen, mv.why.Frozen)}
+	e := ending{Status: status, Frozen: max(op.Frozen, mv.why.Frozen), Engine: op.Engine}
 	if status == Committed {
 		return e
 	}

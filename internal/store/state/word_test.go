@@ -46,3 +46,28 @@ func TestAMoveOfATaskThatHasEndedIsLost(t *testing.T) {
 		t.Fatalf("it ended as %+v", o)
 	}
 }
+
+func TestAMoveIsBegunAgainForAnotherEngine(t *testing.T) {
+	w, task, _, key := openMove(t)
+	say := func(host int, word MoveReport) {
+		word.Move, word.Host, word.Incarnation = w.MoveOf(task).ID, w.host(host).ID, w.host(host).Incarnation
+		w.as(Key{}, &word)
+	}
+	say(target, MoveReport{State: wire.Refused, Cause: Fallback})
+	if o, _ := w.Outcome(key); o.Status != 0 || w.MoveOf(task) == nil {
+		t.Fatalf("after the refusal the request is %+v", o)
+	}
+	engine := wire.Engine{Name: wire.CRIU, NotStandby: "it has a child"}
+	say(target, MoveReport{State: wire.Running, Engine: engine})
+	if o, _ := w.Outcome(key); o.Status != Committed || w.Why(o.Task.Version).Engine != engine {
+		t.Fatalf("it ended as %+v, by %+v", o, w.Why(o.Task.Version).Engine)
+	}
+
+	w, task, _, key = openMove(t)
+	for range maxFallbacks + 1 {
+		say(source, MoveReport{State: wire.Kept, Cause: Fallback})
+	}
+	if o, _ := w.Outcome(key); o.Status != Aborted || o.Cause != Fallback || w.MoveOf(task) != nil {
+		t.Fatalf("a move that no engine takes ended as %+v", o)
+	}
+}

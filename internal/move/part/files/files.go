@@ -63,7 +63,7 @@ type Task struct {
 	Processes func() ([]int, error)
 	// Strays returns the others that have the mounts of those, such as a daemon or a runtime's exec. It may be nil.
 	Strays func(processes []int) ([]int, error)
-	// Pause returns the process that holds a pod's namespaces, and may have its volumes mounted too. It may be nil.
+	// Pause returns the process that holds a pod's namespaces, and any standbys. They may have its volumes mounted too. It may be nil.
 	Pause func() []int
 	// Cold says that all will have ended by the last round.
 	Cold bool

@@ -1,0 +1,129 @@
+package containers
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/move/criu"
+)
+
+// withStandbys has a machine move tasks by standbys, and start containers that those can carry.
+func withStandbys(m *machine) {
+	m.agent = append([]string{"env", criu.EngineVariable + "=standby"}, m.agent...)
+	m.oneProcess = true
+}
+
+// command returns that of the container "web". With one process, that is the shell of its first connection.
+func (s *site) command() []string {
+	if s.oneProcess {
+		return []string{"sh", "-c", "echo start >>/data/life; exec nc -l -p 7 -e sh"}
+	}
+	return server(7)
+}
+
+// lastChanges returns the task's latest, oldest first.
+func (s *site) lastChanges(id addr.ID, n int) []client.Change {
+	changes := must(s.store.TaskHistory(s.Context(), id)).Changes
+	return changes[len(changes)-n:]
+}
+
+// moveBy fails the test unless an engine carries the task. It returns why that was not the standby.
+func (s *site) moveBy(engine client.Engine, id addr.ID, to *machine) (notStandby string) {
+	s.Helper()
+	s.move(id, to)
+	last := s.lastChanges(id, 1)[0]
+	if last.Engine != engine {
+		s.Fatalf("the move's engine is %q (%s), want %q; before that came %+v", last.Engine, last.NotStandby, engine, s.lastChanges(id, 3))
+	}
+	return last.NotStandby
+}
+
+// runInside runs a command of the machine's in some of the namespaces of the container "web".
+func (m *machine) runInside(namespaces string, command ...string) {
+	m.Helper()
+	m.run(append([]string{"sh", "-ec", `exec nsenter --target "$(runc --root /run/containerd/runc/default ps --format json web | tr -d '[]')" "$@"`, "sh", namespaces}, command...)...)
+}
+
+func TestAStandbyCarriesAContainerAndItsSurroundings(t *testing.T) {
+	for name, start := range runtimes {
+		t.Run(name, func(t *testing.T) {
+			s, id := start(t, withStandbys)
+			sh := s.dial(id, 7)
+			sh.tally()
+			sh.do("mkdir -m 3751 /dev/shm/dir; ln -s ../nowhere /dev/shm/dir/link; echo one >/dev/one; rm /dev/full; busybox touch -d @12345 /dev/one", "")
+			const look = `$(hostname; busybox find /dev -xdev | busybox sort | busybox xargs busybox stat -c '%N %F %a %u %g %t %T'; ` +
+				`busybox stat -c %Y /dev/one; cat /dev/one; awk '{print $2, $3}' /proc/mounts | busybox sort)`
+			before := sh.ask(look)
+			for _, to := range []*machine{s.b, s.a, s.b} {
+				s.moveBy(client.Standby, id, to)
+				sh.tally()
+				s.equal("its surroundings", sh.ask(look), before)
+			}
+			s.equal("its starts", sh.ask("$(cat /data/life)"), "start")
+		})
+	}
+}
+
+func TestTheEnginesTakeTurnsWithOneContainer(t *testing.T) {
+	s, id := runtimes["containerd"](t, withStandbys)
+	sh := s.dial(id, 7)
+	sh.tally()
+	s.moveBy(client.Standby, id, s.b)
+	s.equal("what an exec reads", s.b.ctrExec("web", "cat", "/tally"), "1")
+	s.b.run("ctr", "task", "pause", "web")
+	s.b.run("ctr", "task", "resume", "web")
+
+	sh.do("sleep 3600 </dev/null >/dev/null 2>&1 & :", "")
+	forecast := must(s.store.CheckDrain(s.Context(), client.DrainRequest{Hosts: []string{s.b.name}})).Tasks[0]
+	s.equal("the dry run's engine", string(forecast.Engine), string(client.CRIU))
+	s.equal("why CRIU has carried it", s.moveBy(client.CRIU, id, s.a), forecast.NotStandby)
+	sh.do("kill $!; wait", "")
+	sh.tally()
+	s.moveBy(client.Standby, id, s.b)
+	sh.tally()
+}
+
+func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
+	for _, c := range []struct {
+		name, reason string
+		// ahead comes before the move, and late once the source has chosen a standby.
+		ahead, late func(*machine)
+	}{
+		{"at the target", "the setting kernel/msgmax=1234", func(m *machine) { m.runInside("--ipc", "sh", "-c", "echo 1234 >/proc/sys/kernel/msgmax") }, nil},
+		{"in the freeze", "System V semaphore", nil, func(m *machine) { m.runInside("--ipc", "ipcmk", "--semaphore", "1") }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, id := runtimes["containerd"](t, withStandbys)
+			sh := s.dial(id, 7)
+			sh.tally()
+			if c.ahead != nil {
+				c.ahead(s.a)
+			}
+			started, release := s.b.hold("runc", " start ")
+			result := s.beginMove(id, s.b)
+			started()
+			if c.late != nil {
+				c.late(s.a)
+			}
+			release()
+			s.check(result())
+			sh.tally()
+			changes := s.lastChanges(id, 3)
+			s.equal("the first attempt's end", string(changes[0].Cause), string(client.Fallback))
+			if got := fmt.Sprint(changes[2].Engine, ": ", changes[2].NotStandby); !strings.HasPrefix(got, "criu") || !strings.Contains(got, c.reason) {
+				t.Errorf("it was carried by %q, want CRIU because of %q", got, c.reason)
+			}
+		})
+	}
+}
+
+func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["containerd"], live, withStandbys)
+}
+
+func TestARuncContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {
+	killAtEveryStep(t, runtimes["runc"], live, withStandbys)
+}
