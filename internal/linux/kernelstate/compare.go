@@ -8,14 +8,18 @@ import (
 
 // A Difference is a reason not to let a copy run in a process's place.
 type Difference struct {
-	Kind Kind
-	// Path names the member, as in "thread[1].cred.uid" or "fd[4].object.sk.inet_conn.icsk_user_timeout".
-	Path string
+	Kind  Kind
+	Entry Key
+	// Member is a path within the entry, as in "cred.uid". It is empty if the difference is of the whole entry.
+	Member string
 	// Detail is for people. It has the two values, or what is in the way.
 	Detail string
 }
 
-func (d Difference) String() string { return d.Path + ": " + d.Detail }
+// Path names the entry and the member, as in "thread[1].cred.uid" or "fd[4].object.sk.inet_conn.icsk_user_timeout".
+func (d Difference) Path() string { return join(d.Entry.String(), d.Member) }
+
+func (d Difference) String() string { return d.Path() + ": " + d.Detail }
 
 // A Kind says what is wrong with a member.
 type Kind uint8
@@ -36,6 +40,9 @@ const (
 	kinds
 )
 
+// IsObstacle reports whether the kind is of one snapshot alone.
+func (k Kind) IsObstacle() bool { return k >= Undeclared }
+
 // A Phase says which members are expected to be equal.
 type Phase uint8
 
@@ -49,7 +56,7 @@ const (
 // Compare returns the obstacles of both snapshots, and then every way in which the copy differs from the source.
 func Compare(source, standby *Snapshot, phase Phase) []Difference {
 	if source.schema == nil || standby.schema == nil {
-		return []Difference{{Kind: Unreadable, Path: "process", Detail: "no snapshot was taken"}}
+		return []Difference{{Kind: Unreadable, Detail: "no snapshot was taken"}}
 	}
 	c := comparison{
 		source: source, standby: standby, phase: phase, pairings: map[[2]*shape][]fieldPair{},
@@ -87,13 +94,13 @@ func Compare(source, standby *Snapshot, phase Phase) []Difference {
 
 // covered returns how many of the source's next entries one of the copy's stands for. That is more than one where the
 // kernel has merged the copy's areas, which is harmless. The reverse is not, since mremap fails across two areas.
-func covered(source []entry, k key) int {
+func covered(source []entry, k Key) int {
 	if len(source) > 0 && source[0].key == k {
 		return 1
 	}
-	next := k.number
+	next := k.Number
 	for i, e := range source {
-		if k.class != areaClass || e.key.class != areaClass || e.key.number != next {
+		if k.Class != Area || e.key.Class != Area || e.key.Number != next {
 			break
 		}
 		next = e.key.item
@@ -111,7 +118,7 @@ type comparison struct {
 	pairings        map[[2]*shape][]fieldPair
 	found           []Difference
 
-	key  key
+	key  Key
 	path []string
 }
 
@@ -160,18 +167,25 @@ func (s *side) skip(of *shape, depth int) {
 			s.in[l.Stream].text()
 			continue
 		}
-		for child := s.next(); child != nil; child = s.next() {
-			s.skip(child, depth+1)
-		}
+		s.skipChildren(depth)
 	}
 }
 
+func (s *side) skipChildren(depth int) {
+	for child := s.next(); child != nil; child = s.next() {
+		s.skip(child, depth+1)
+	}
+}
+
+// atEnd reports whether a link has no more children.
+func (s *side) atEnd() bool { return bytes.HasPrefix(s.in[settledStream].rest, []byte{0}) }
+
 func (c *comparison) report(kind Kind, member, detail string) {
-	path := c.key.String()
+	var path string
 	for _, step := range c.path {
 		path = join(path, step)
 	}
-	c.found = append(c.found, Difference{Kind: kind, Path: join(path, member), Detail: detail})
+	c.found = append(c.found, Difference{Kind: kind, Entry: c.key, Member: join(path, member), Detail: detail})
 }
 
 func (c *comparison) entry(ours, theirs entry) {
@@ -286,7 +300,11 @@ func (c *comparison) record(a, b *side, ours, theirs *shape) {
 func (c *comparison) link(l linkShape, a, b *side) {
 	if l.Form == childrenForm {
 		c.path = append(c.path, l.Name)
-		c.children(a, b)
+		if l.Optional && b != nil && (a == nil || a.atEnd()) {
+			c.passOver(a, b)
+		} else {
+			c.children(a, b)
+		}
 		c.path = c.path[:len(c.path)-1]
 		return
 	}
@@ -299,6 +317,15 @@ func (c *comparison) link(l linkShape, a, b *side) {
 	}
 	if !bytes.Equal(our, their) && (l.Stream == settledStream || c.phase == Frozen) {
 		c.report(Unequal, l.Name, fmt.Sprintf("%s in the source, and %s in the copy", l.Form.show(our), l.Form.show(their)))
+	}
+}
+
+// passOver skips the children of a link, on each side that has the link.
+func (c *comparison) passOver(sides ...*side) {
+	for _, s := range sides {
+		if s != nil {
+			s.skipChildren(len(c.path))
+		}
 	}
 }
 

@@ -64,7 +64,6 @@ var processChanges = []change{
 	{"personality", "", `call(135, 0x0060000)`, ".personality"},
 	{"nice", "", `os.nice(1)`, ".static_prio"},
 	{"the scheduling policy", `os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))`, `os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))`, ".policy"},
-	{"affinity", `os.sched_setaffinity(0, range(1024))`, `os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})`, ".affinity"},
 	{"I/O priority", "", `call(251, 1, 0, 2 << 13 | 6)`, ".ioprio"},
 	{"the OOM score", "", `open("/proc/self/oom_score_adj", "wb", 0).write(b"777")`, ".oom_score_adj"},
 	{"the core dump's filter", "", `open("/proc/self/coredump_filter", "wb", 0).write(b"0x5")`, "process.mm.flags"},
@@ -223,7 +222,7 @@ func TestEveryChangeShows(t *testing.T) {
 			s.run(c.setup)
 			before := s.snapshot()
 			s.run("pass")
-			shows := func(d Difference) bool { return strings.HasSuffix(d.Path, c.path) }
+			shows := func(d Difference) bool { return strings.HasSuffix(d.Path(), c.path) }
 			if found := Compare(before, s.snapshot(), Frozen); slices.ContainsFunc(found, shows) {
 				t.Fatal("it differs before the change:", listing(found))
 			}

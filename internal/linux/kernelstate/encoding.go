@@ -42,7 +42,7 @@ func (s *Snapshot) Encode(out []byte, base *Snapshot) []byte {
 	out = appendText(out, schema)
 	out = binary.AppendUvarint(out, uint64(len(s.obstacles)))
 	for _, d := range s.obstacles {
-		out = appendText(appendText(append(out, byte(d.Kind)), d.Path), d.Detail)
+		out = appendText(appendText(appendKey(append(out, byte(d.Kind)), d.Entry), d.Member), d.Detail)
 	}
 
 	old, kept := base.entries, uint64(0)
@@ -61,7 +61,7 @@ func (s *Snapshot) Encode(out []byte, base *Snapshot) []byte {
 		now := s.bytesOf(e)
 		if len(old) == 0 || old[0].key != e.key {
 			begin(stepAdd)
-			out = binary.AppendUvarint(binary.AppendUvarint(append(out, byte(e.key.class)), e.key.number), e.key.item)
+			out = appendKey(out, e.key)
 			out = appendEdits(out, now, previous)
 		} else {
 			before := base.bytesOf(old[0])
@@ -78,6 +78,12 @@ func (s *Snapshot) Encode(out []byte, base *Snapshot) []byte {
 	begin(stepEnd)
 	return binary.LittleEndian.AppendUint32(out, crc32.Checksum(out[start:], castagnoli))
 }
+
+func appendKey(out []byte, k Key) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(out, byte(k.Class)), k.Number), k.item)
+}
+
+func (c *cursor) key() Key { return Key{Class(c.byte()), c.number(), c.number()} }
 
 // appendEdits appends, for each stream, its size and then pairs: how many bytes are as before, and the bytes that follow.
 func appendEdits(out []byte, now, before [streams][]byte) []byte {
@@ -136,7 +142,7 @@ func Decode(message []byte, base *Snapshot) (*Snapshot, error) {
 		}
 	}
 	for count := in.number(); count > 0 && !in.failed; count-- {
-		d := Difference{Kind: Kind(in.byte()), Path: string(in.text()), Detail: string(in.text())}
+		d := Difference{Kind: Kind(in.byte()), Entry: in.key(), Member: string(in.text()), Detail: string(in.text())}
 		if d.Kind >= kinds {
 			return nil, errDamaged
 		}
@@ -177,14 +183,14 @@ func (s *Snapshot) decodeEntries(in *cursor, base *Snapshot) {
 			if len(s.entries) > 0 {
 				previous = s.bytesOf(s.entries[len(s.entries)-1])
 			}
-			s.decodeEdits(in, key{class(in.byte()), in.number(), in.number()}, previous)
+			s.decodeEdits(in, in.key(), previous)
 		default:
 			in.fail()
 		}
 	}
 }
 
-func (s *Snapshot) decodeEdits(in *cursor, k key, before [streams][]byte) {
+func (s *Snapshot) decodeEdits(in *cursor, k Key, before [streams][]byte) {
 	start := s.ends()
 	for i := range s.data {
 		size := in.number()
@@ -202,8 +208,8 @@ func (s *Snapshot) decodeEdits(in *cursor, k key, before [streams][]byte) {
 	s.addDecoded(in, k, start)
 }
 
-func (s *Snapshot) addDecoded(in *cursor, k key, start [streams]int) {
-	if k.class >= classes || len(s.entries) > 0 && s.entries[len(s.entries)-1].key.compare(k) >= 0 {
+func (s *Snapshot) addDecoded(in *cursor, k Key, start [streams]int) {
+	if k.Class >= classes || len(s.entries) > 0 && s.entries[len(s.entries)-1].key.compare(k) >= 0 {
 		in.fail()
 	}
 	s.entries = append(s.entries, entry{k, s.since(start)})

@@ -43,7 +43,7 @@ func TestKernelsAreComparedByName(t *testing.T) {
 		for _, found := range [][]Difference{Compare(source, row.other, Frozen), Compare(row.other, source, Frozen)} {
 			var paths []string
 			for _, d := range found {
-				paths = append(paths, d.Path)
+				paths = append(paths, d.Path())
 			}
 			slices.Sort(paths)
 			if !slices.Equal(paths, row.want) {
@@ -57,8 +57,8 @@ func TestOnlyChangesAreSentAgain(t *testing.T) {
 	s := startWithEverything(t, t.TempDir())
 	s.stop()
 	var first, second Snapshot
-	check(t, s.reader.Take(s.pid, &first))
-	check(t, s.reader.Take(s.pid, &second))
+	check(t, s.reader.Take(s.pid, &first, Options{}))
+	check(t, s.reader.Take(s.pid, &second, Options{}))
 	received, err := Decode(first.Encode(nil, nil), nil)
 	check(t, err)
 	message := second.Encode(nil, &first)

@@ -53,7 +53,7 @@ func isSequenceNumber(d Difference) bool {
 }
 
 func endsWithAny(d Difference, members ...string) bool {
-	return slices.ContainsFunc(members, func(member string) bool { return strings.HasSuffix(d.Path, "."+member) })
+	return slices.ContainsFunc(members, func(member string) bool { return strings.HasSuffix(d.Path(), "."+member) })
 }
 
 // Two hosts keep a container's layers in different places, and its process must not seem to differ for that.
@@ -146,7 +146,7 @@ func TestABusyJVMStaysEqual(t *testing.T) {
 }
 
 func isChangeOfAreas(d Difference) bool {
-	return (d.Kind == Missing || d.Kind == Extra) && strings.HasPrefix(d.Path, "area[") && strings.HasSuffix(d.Path, "]") || d.Path == "process.mm.brk"
+	return (d.Kind == Missing || d.Kind == Extra) && strings.HasPrefix(d.Path(), "area[") && strings.HasSuffix(d.Path(), "]") || d.Path() == "process.mm.brk"
 }
 
 func TestARunningProcessCanBeRead(t *testing.T) {
@@ -156,7 +156,7 @@ func TestARunningProcessCanBeRead(t *testing.T) {
 	var previous, received *Snapshot
 	for range 300 {
 		taken := new(Snapshot)
-		check(t, s.reader.Take(s.pid, taken))
+		check(t, s.reader.Take(s.pid, taken, Options{}))
 		var err error
 		received, err = Decode(taken.Encode(nil, previous), received)
 		check(t, err)
@@ -172,14 +172,14 @@ func TestNoProcessEqualsNothing(t *testing.T) {
 	ended := exec.Command("true")
 	check(t, ended.Run())
 	var s Snapshot
-	check(t, r.Take(os.Getpid(), &s))
-	if err := r.Take(ended.Process.Pid, &s); !errors.Is(err, ErrGone) {
+	check(t, r.Take(os.Getpid(), &s, Options{}))
+	if err := r.Take(ended.Process.Pid, &s, Options{}); !errors.Is(err, ErrGone) {
 		t.Errorf("a process that has ended gives %v", err)
 	}
 	if len(Compare(&s, &s, Frozen)) == 0 {
 		t.Error("a snapshot that failed is equal to itself")
 	}
-	if r.Take(0, &s) == nil {
+	if r.Take(0, &s, Options{}) == nil {
 		t.Error("it took a snapshot of process 0")
 	}
 }

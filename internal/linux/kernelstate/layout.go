@@ -40,6 +40,8 @@ type link struct {
 	text   func(w *walker, o object) []byte
 	// children calls w.child for each structure that the link leads to.
 	children func(w *walker, o object)
+	// optional says that the copy may have any children if the source has none.
+	optional bool
 }
 
 // A guard is a member that must be zero, or a list that must be empty.
@@ -94,7 +96,12 @@ func (c *compiler) layout(name string) *layout {
 	if t.rest != "" {
 		inherited = &rule{treatment: treatIgnored, why: t.rest}
 	}
-	b.enter(t, s.structure, position{rule: inherited})
+	start := position{rule: inherited}
+	if t.refines != "" {
+		start.frames = []frame{{table: t}}
+		t = c.tables[t.refines]
+	}
+	b.enter(t, s.structure, start)
 	b.finish()
 	return l
 }

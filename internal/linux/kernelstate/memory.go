@@ -72,7 +72,7 @@ func (m *memory) cached(address uint64) []byte {
 	return nil
 }
 
-func openMemory(b *peek.Builder) (*memory, error) {
+func openMemory() (*memory, error) {
 	const size = unsafe.Sizeof(exchange{})
 	shared, err := ebpf.NewMap(&ebpf.MapSpec{
 		Name: "perch_state", Type: ebpf.Array, KeySize: 4, ValueSize: uint32(size), MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE,
@@ -81,8 +81,7 @@ func openMemory(b *peek.Builder) (*memory, error) {
 		return nil, err
 	}
 	defer func() { _ = shared.Close() }() // The program and the mapping keep it.
-	b.Add(copyingProgram(shared.FD())...)
-	program, err := b.LoadCallable("perch_state")
+	program, err := peek.LoadPlain("perch_state", copyingProgram(shared.FD()))
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,9 @@ type resolvedPath struct {
 	nameless bool
 }
 
+// unmounted begins the name of a file on a mount that no namespace has.
+const unmounted = "(unmounted)"
+
 type pathReader struct {
 	dentrySize                          int
 	parent, name, nameLength, hashed    place // in a dentry
@@ -51,7 +54,7 @@ func (r pathReader) climb(w *walker, mount, dentry uint64, depth int) resolvedPa
 		if above := w.value(mount, r.above); above != mount {
 			path = r.climb(w, above, w.value(mount, r.mountpoint), depth+1)
 		} else if namespace := int64(w.value(mount, r.ns)); namespace <= 0 && namespace > -4096 {
-			path.name = []byte("(unmounted)") // The pointer is null, or an error that stands for the kernel's own mounts.
+			path.name = []byte(unmounted) // The pointer is null, or an error that stands for the kernel's own mounts.
 		}
 	} else {
 		name := w.read(r.name.in(raw), int(min(r.nameLength.in(raw), longestName)))

@@ -9,30 +9,29 @@ import (
 
 // A plan says how to list a process's entries on one kernel, and what to copy ahead for each batch of them.
 type plan struct {
-	schema                                   *schema
-	process, thread, area, descriptor, watch *layout
-	pids                                     pidReader
+	schema                                          *schema
+	process, thread, area, descriptor, given, watch *layout
+	pids                                            pidReader
 
-	task struct{ leader, pid, files, affinity, ioContext place }
+	task struct{ leader, pid, flags, files, ioContext place }
 	vma  struct{ start, end place }
 	file struct{ inode, private, mode, sock place }
 	fds  struct{ table, capacity, files, closeOnExec place }
 	item struct{ node, left, right, file, descriptor place }
 
-	inodeSize, socketSize, sockSize, affinitySize int
+	inodeSize, socketSize, sockSize int
 }
 
 func newPlan(c *compiler) (*plan, error) {
 	s := scope{compiler: c}
 	p := &plan{
 		process: c.layout("process"), thread: c.layout("task_struct"), area: c.layout("vm_area_struct"),
-		descriptor: c.layout("descriptor"), watch: c.layout("epitem"), pids: newPIDReader(s),
+		descriptor: c.layout("descriptor"), given: c.layout("given"), watch: c.layout("epitem"), pids: newPIDReader(s),
 		inodeSize: c.layout("inode").size, socketSize: c.layout("socket").size, sockSize: c.layout("tcp6_sock").size,
-		affinitySize: affinitySize(c.kernel),
 	}
 	task, vma, file, fds, item := s.of("task_struct"), s.of("vm_area_struct"), s.of("file"), s.of("fdtable"), s.of("epitem")
 	p.task.leader, p.task.pid, p.task.files = task.member("group_leader"), task.member("thread_pid"), task.member("files")
-	p.task.affinity, p.task.ioContext = task.member("user_cpus_ptr"), task.member("io_context")
+	p.task.flags, p.task.ioContext = task.member("flags"), task.member("io_context")
 	p.vma.start, p.vma.end = vma.member("vm_start"), vma.member("vm_end")
 	p.file.inode, p.file.private = file.member("f_inode"), file.member("private_data")
 	p.file.mode, p.file.sock = s.of("inode").member("i_mode"), s.of("socket").member("sk")
@@ -49,14 +48,14 @@ func newPlan(c *compiler) (*plan, error) {
 }
 
 // write makes the entries, in the order of their keys.
-func (p *plan) write(w *walker, threads, areas []uint64) {
+func (p *plan) write(w *walker, threads, areas []uint64, options Options) {
 	leader := w.value(threads[0], p.task.leader)
 	w.leader = object{leader, bytes.Clone(w.read(leader, p.thread.size))}
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
-	w.entry(key{class: processClass}, p.process, leader)
+	w.entry(Key{Class: Process}, p.process, leader)
 	p.writeThreads(w, threads)
 	p.writeAreas(w, areas)
-	p.writeDescriptors(w)
+	p.writeDescriptors(w, options)
 	for _, set := range w.epolls {
 		p.writeWatches(w, set)
 	}
@@ -81,7 +80,7 @@ func prefetchMembers(w *walker, batch []uint64, pointer place, size int) []uint6
 
 // A listed object is one whose entry is still to be written.
 type listed struct {
-	key     key
+	key     Key
 	address uint64
 }
 
@@ -111,15 +110,21 @@ func (p *plan) writeThreads(w *walker, threads []uint64) {
 		}
 		w.memory.prefetch(members, 8)
 		for i, pid := range prefetchMembers(w, members, place{0, 64}, p.pids.size(w)) {
-			all = append(all, listed{key{class: threadClass, number: p.pids.number(w, pid)}, batch[i]})
+			if id := p.pids.number(w, pid); id != 0 { // One that has ended has none.
+				all = append(all, listed{Key{Class: Thread, Number: id}, batch[i]})
+			}
 		}
 	}
 	slices.SortFunc(all, func(a, b listed) int { return a.key.compare(b.key) })
 	inBatches(w, all, func(batch []uint64) {
 		w.memory.prefetch(batch, p.thread.size)
-		prefetchMembers(w, batch, p.task.affinity, p.affinitySize)
 		prefetchMembers(w, batch, p.task.ioContext, 16)
-	}, func(thread listed) { w.entry(thread.key, p.thread, thread.address) })
+	}, func(thread listed) {
+		const exiting = 4 // This is PF_EXITING. Such a thread runs no more of the program.
+		if w.value(thread.address, p.task.flags)&exiting == 0 {
+			w.entry(thread.key, p.thread, thread.address)
+		}
+	})
 }
 
 func (p *plan) writeAreas(w *walker, areas []uint64) {
@@ -127,7 +132,7 @@ func (p *plan) writeAreas(w *walker, areas []uint64) {
 		w.memory.release()
 		w.memory.prefetch(batch, p.area.size)
 		for _, area := range batch {
-			w.entry(key{areaClass, w.value(area, p.vma.start), w.value(area, p.vma.end)}, p.area, area)
+			w.entry(Key{Area, w.value(area, p.vma.start), w.value(area, p.vma.end)}, p.area, area)
 		}
 	}
 }
@@ -138,9 +143,9 @@ type openFile struct {
 	closeOnExec bool
 }
 
-func (p *plan) writeDescriptors(w *walker) {
+func (p *plan) writeDescriptors(w *walker, options Options) {
 	const perRead, most = maxRead / 8, 1 << 30
-	w.key = key{class: processClass}
+	w.key = Key{Class: Process}
 	table := w.value(p.task.files.in(w.leader.raw), p.fds.table)
 	capacity := int(min(w.value(table, p.fds.capacity), most))
 	files, flags := w.value(table, p.fds.files), w.value(table, p.fds.closeOnExec)
@@ -159,13 +164,23 @@ func (p *plan) writeDescriptors(w *walker) {
 				return
 			}
 			if file != 0 {
-				all = append(all, listed{key{class: descriptorClass, number: uint64(first + i)}, file})
+				all = append(all, listed{Key{Class: Descriptor, Number: uint64(first + i)}, file})
 			}
 		}
 	}
+	var given []uint64
+	for _, fd := range all {
+		if slices.Contains(options.Given, int(fd.key.Number)) {
+			given = append(given, fd.address)
+		}
+	}
 	inBatches(w, all, func(batch []uint64) { p.prefetchFiles(w, batch) }, func(fd listed) {
-		w.descriptor = openFile{fd.address, closeOnExec[fd.key.number/8]>>(fd.key.number%8)&1 != 0}
-		w.entry(fd.key, p.descriptor, fd.address)
+		w.descriptor = openFile{fd.address, closeOnExec[fd.key.Number/8]>>(fd.key.Number%8)&1 != 0}
+		if slices.Contains(given, fd.address) {
+			w.entry(fd.key, p.given, fd.address)
+		} else {
+			w.entry(fd.key, p.descriptor, fd.address)
+		}
 	})
 }
 
@@ -203,7 +218,7 @@ func (p *plan) writeWatches(w *walker, set epollSet) {
 		for _, item := range batch {
 			raw := w.read(item, p.watch.size)
 			descriptor := p.item.descriptor.in(raw)
-			w.entry(key{watchClass, set.descriptor, descriptor << 32}, p.watch, item)
+			w.entry(Key{Watch, set.descriptor, descriptor << 32}, p.watch, item)
 			watches = append(watches, watch{descriptor, w.identities[p.item.file.in(raw)], w.out.entries[len(w.out.entries)-1]})
 			for _, branch := range [...]uint64{p.item.left.in(raw), p.item.right.in(raw)} {
 				if branch != 0 {

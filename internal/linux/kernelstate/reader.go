@@ -18,15 +18,15 @@ import (
 // ErrGone says that there is no such process, or that its first thread has ended.
 var ErrGone = errors.New("the process, or its first thread, has ended")
 
-// A Reader takes snapshots of any process. Opening one takes tens of milliseconds, so keep it. It takes one snapshot
-// at a time: open several to take them side by side.
+// A Reader takes snapshots of any process. Opening one takes tens of milliseconds, so keep it. It is safe for concurrent use.
 type Reader struct {
 	plan                     *plan
-	memory                   *memory
 	threadLister, areaLister *ebpf.Program
 
-	mu     sync.Mutex
-	walker *walker
+	mu sync.Mutex
+	// idle are the walkers that no snapshot is using. There are as many as have ever been needed at once.
+	idle   []*walker
+	closed bool
 }
 
 // Open prepares for the running kernel. It fails if the kernel lacks something that the tables need.
@@ -67,19 +67,12 @@ func runningKernel() (k kernel, err error) {
 	if k.securityModules, err = activeSecurityModules(); err != nil {
 		return k, err
 	}
-	if k.processors, err = ebpf.PossibleCPU(); err != nil {
-		return k, err
-	}
 	k.types, err = btf.LoadKernelSpec()
 	return k, err
 }
 
 func (r *Reader) load() (err error) {
 	b := peek.NewBuilder()
-	if r.memory, err = openMemory(b); err != nil {
-		return err
-	}
-	r.walker = newWalker(r.memory)
 	if r.threadLister, err = loadLister(b, "task", 8); err != nil {
 		return err
 	}
@@ -87,27 +80,64 @@ func (r *Reader) load() (err error) {
 	return err
 }
 
-// Close frees the reader. Its snapshots stay valid.
+// Close frees the reader. Its snapshots stay valid, and one that is being taken may fail.
 func (r *Reader) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	err := errors.Join(r.threadLister.Close(), r.areaLister.Close())
-	if r.memory != nil {
-		err = errors.Join(err, r.memory.close())
+	for _, w := range r.idle {
+		err = errors.Join(err, w.memory.close())
 	}
-	r.memory = nil
+	r.idle, r.closed = nil, true
 	return err
+}
+
+// withWalker lends f a walker that writes to a snapshot.
+func (r *Reader) withWalker(s *Snapshot, f func(*walker)) error {
+	w, err := r.borrowWalker()
+	if err != nil {
+		return err
+	}
+	w.reset(s)
+	f(w)
+	w.out = nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return w.memory.close()
+	}
+	r.idle = append(r.idle, w)
+	return nil
+}
+
+func (r *Reader) borrowWalker() (*walker, error) {
+	var w *walker
+	r.mu.Lock()
+	if last := len(r.idle) - 1; last >= 0 {
+		w, r.idle = r.idle[last], r.idle[:last]
+	}
+	r.mu.Unlock()
+	if w != nil {
+		return w, nil
+	}
+	m, err := openMemory()
+	if err != nil {
+		return nil, fmt.Errorf("load the program that reads the kernel's structures: %w", err)
+	}
+	return newWalker(m), nil
+}
+
+// Options say how to read a process.
+type Options struct {
+	// Given are descriptors that each host's runtime gives the process, such as its output. Of their files, and of any
+	// duplicate, only what the process can change with fcntl is compared.
+	Given []int
 }
 
 // Take fills a snapshot, reusing its memory. pid is in the caller's PID namespace. A snapshot of a running process is
 // not of one instant, and may differ from every state that the process was in. After an error the snapshot equals none.
-func (r *Reader) Take(pid int, s *Snapshot) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (r *Reader) Take(pid int, s *Snapshot, options Options) error {
 	*s = Snapshot{entries: s.entries[:0], data: [streams][]byte{s.data[settledStream][:0], s.data[liveStream][:0]}}
-	if r.memory == nil {
-		return os.ErrClosed
-	}
 	if pid <= 0 { // The iterators would take that for every process.
 		return fmt.Errorf("%d is no process's id", pid)
 	}
@@ -123,8 +153,9 @@ func (r *Reader) Take(pid int, s *Snapshot) error {
 	if len(threads) == 0 || len(areas) == 0 {
 		return ErrGone
 	}
-	r.walker.reset(s)
-	r.plan.write(r.walker, threads, areas)
+	if err := r.withWalker(s, func(w *walker) { r.plan.write(w, threads, areas, options) }); err != nil {
+		return err
+	}
 	s.id, s.schema = rand.Uint64()|1, r.plan.schema
 	return nil
 }
@@ -139,9 +170,9 @@ func (r *Reader) threadObstacles(tid int) ([]Difference, error) {
 		return nil, ErrGone
 	}
 	var s Snapshot
-	w := r.walker
-	w.reset(&s)
-	w.leader = object{tasks[0], w.read(tasks[0], r.plan.thread.size)}
-	w.entry(key{class: threadClass}, r.plan.thread, tasks[0])
-	return s.obstacles, nil
+	err = r.withWalker(&s, func(w *walker) {
+		w.leader = object{tasks[0], w.read(tasks[0], r.plan.thread.size)}
+		w.entry(Key{Class: Thread}, r.plan.thread, tasks[0])
+	})
+	return s.obstacles, err
 }

@@ -11,6 +11,9 @@ type table struct {
 	// rest, if set, is the reason to leave out every member that no rule names. It is for structures that belong to the
 	// host or to another process, of which only a few members say anything about this process.
 	rest string
+	// refines, if set, names a table of the same structure, which applies wherever this one has no rule. A table that
+	// refines another has no derived rules.
+	refines string
 	// shared says that many pointers lead to one such structure, which is then read once for each snapshot.
 	shared bool
 	// renamed gives a member the name that it has in other kernels.
@@ -134,11 +137,12 @@ func Carried() []Duty {
 func tables() []*table {
 	return []*table{
 		&processTable, &parentTable, &taskTable, &threadTable, &nsproxyTable, &mempolicyTable,
-		&credTable, &keyringTable, &userNamespaceTable, &landlockTable, &selinuxTable, &apparmorTaskTable, &seccompTable,
+		&credTable, &ownerCredTable, &keyringTable, &userNamespaceTable, &landlockTable, &selinuxTable, &apparmorTaskTable, &seccompTable,
 		&mmTable, &areaTable, &mappedFileTable, &signalTable, &sighandTable, &sigpendingTable, &hrtimerTable, &posixTimerTable,
-		&fsTable, &filesTable, &descriptorTable, &inodeTable, &ownerTable, &lockTable,
+		&fsTable, &filesTable, &descriptorTable, &givenTable, &inodeTable, &ownerTable, &lockTable,
 		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable,
 		&socketTable, &sockTable, &reuseportTable, &inetTable, &ipv6Table, &connectionTable, &tcpTable, &tcp6Table,
+		&connectedTable, &connected6Table,
 		&udpTable, &udp6Table, &unixTable,
 	}
 }

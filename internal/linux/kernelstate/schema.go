@@ -34,6 +34,8 @@ type linkShape struct {
 	Name   string
 	Stream stream `json:",omitempty"`
 	Form   form   `json:",omitempty"`
+	// Optional children are not compared if the source has none.
+	Optional bool `json:",omitempty"`
 }
 
 type form uint8
@@ -55,7 +57,7 @@ func newSchema(layouts []*layout) (*schema, error) {
 			described.Words[in] = uint16(len(words))
 		}
 		for _, next := range l.links {
-			named := linkShape{Name: next.name, Stream: next.stream}
+			named := linkShape{Name: next.name, Stream: next.stream, Optional: next.optional}
 			switch {
 			case next.text != nil:
 				named.Form = textForm

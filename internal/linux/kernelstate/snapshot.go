@@ -30,7 +30,7 @@ const (
 )
 
 type entry struct {
-	key   key
+	key   Key
 	spans [streams]span
 }
 
@@ -54,43 +54,51 @@ func (s *Snapshot) bytesOf(e entry) (data [streams][]byte) {
 	return data
 }
 
-// A key names an entry in terms that the process itself would use.
-type key struct {
-	class        class
-	number, item uint64
+// A Key names an entry in terms that the process itself would use.
+type Key struct {
+	Class  Class
+	Number uint64
+	item   uint64
 }
 
-type class uint8
+// A Class says what an entry is of.
+type Class uint8
 
 const (
-	processClass    class = iota
-	threadClass           // number is the thread's id in its own PID namespace
-	areaClass             // number and item are the area's start and end
-	descriptorClass       // number is the descriptor
-	watchClass            // number is the set's descriptor; item is the watched one, above 32 bits that tell apart its reuses
+	// Process is the class of the one entry with what the threads share.
+	Process Class = iota
+	// Thread entries are numbered by the thread's id in its own PID namespace.
+	Thread
+	// Area entries are numbered by the area's start. Their item is its end.
+	Area
+	// Descriptor entries are numbered by the descriptor.
+	Descriptor
+	// Watch entries are numbered by the epoll set's descriptor. Their item is the watched descriptor, above 32 bits that
+	// tell apart its reuses.
+	Watch
 	classes
 )
 
-func (k key) compare(other key) int {
-	if k.class != other.class {
-		return cmp.Compare(k.class, other.class)
+func (k Key) compare(other Key) int {
+	if k.Class != other.Class {
+		return cmp.Compare(k.Class, other.Class)
 	}
-	if k.number != other.number {
-		return cmp.Compare(k.number, other.number)
+	if k.Number != other.Number {
+		return cmp.Compare(k.Number, other.Number)
 	}
 	return cmp.Compare(k.item, other.item)
 }
 
-func (k key) String() string {
-	switch k.class {
-	case threadClass:
-		return fmt.Sprintf("thread[%d]", k.number)
-	case areaClass:
-		return fmt.Sprintf("area[%x-%x]", k.number, k.item)
-	case descriptorClass:
-		return fmt.Sprintf("fd[%d]", k.number)
-	case watchClass:
-		return fmt.Sprintf("fd[%d].watch[%d]", k.number, k.item>>32)
+func (k Key) String() string {
+	switch k.Class {
+	case Thread:
+		return fmt.Sprintf("thread[%d]", k.Number)
+	case Area:
+		return fmt.Sprintf("area[%x-%x]", k.Number, k.item)
+	case Descriptor:
+		return fmt.Sprintf("fd[%d]", k.Number)
+	case Watch:
+		return fmt.Sprintf("fd[%d].watch[%d]", k.Number, k.item>>32)
 	default:
 		return "process"
 	}

@@ -27,8 +27,8 @@ func BenchmarkFreeze(b *testing.B) {
 			}
 			s.stop()
 			var base, taken Snapshot
-			check(b, s.reader.Take(s.pid, &base))
-			check(b, s.reader.Take(s.pid, &taken))
+			check(b, s.reader.Take(s.pid, &base, Options{}))
+			check(b, s.reader.Take(s.pid, &taken, Options{}))
 			whole, changes := base.Encode(nil, nil), taken.Encode(nil, &base)
 			received, err := Decode(whole, nil)
 			check(b, err)
@@ -43,7 +43,7 @@ func BenchmarkFreeze(b *testing.B) {
 				})
 			}
 			b.Logf("%d bytes whole, of which the schema has %d; %d without a change", len(whole), len(base.schema.encoded), len(changes))
-			step("take", func() { check(b, s.reader.Take(s.pid, &taken)) })
+			step("take", func() { check(b, s.reader.Take(s.pid, &taken, Options{})) })
 			step("encode", func() { taken.Encode(nil, &base) })
 			step("decode", func() {
 				_, err := Decode(changes, received)
@@ -57,10 +57,11 @@ func BenchmarkFreeze(b *testing.B) {
 				})
 			}
 			if addresses, size := largest(s, load.name); size > 0 {
+				memory := s.reader.idle[0].memory
 				step("roofline", func() {
 					for i := 0; i < len(addresses); i += batchSize {
-						s.reader.memory.release()
-						s.reader.memory.prefetch(addresses[i:min(i+batchSize, len(addresses))], size)
+						memory.release()
+						memory.prefetch(addresses[i:min(i+batchSize, len(addresses))], size)
 					}
 				})
 			}
@@ -79,7 +80,7 @@ func largest(s *subject, load string) (addresses []uint64, size int) {
 		addresses, err = peek.OfProcess[uint64](r.areaLister, s.pid)
 		size = r.plan.area.size
 	case "connections":
-		w, p := r.walker, r.plan
+		w, p := r.idle[0], r.plan
 		files := w.value(w.value(p.task.files.in(w.leader.raw), p.fds.table), p.fds.files)
 		for fd := range uint64(10000) {
 			const first = 5

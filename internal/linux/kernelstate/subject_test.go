@@ -118,7 +118,7 @@ func (s *subject) snapshot() *Snapshot {
 	s.stop()
 	defer s.resume()
 	var taken Snapshot
-	check(s, s.reader.Take(s.pid, &taken))
+	check(s, s.reader.Take(s.pid, &taken, Options{}))
 	received, err := Decode(taken.Encode(nil, nil), nil)
 	check(s, err)
 	return received

@@ -1,5 +1,7 @@
 package kernelstate
 
+import "bytes"
+
 var areaTable = table{
 	name: "vm_area_struct",
 	rules: []rule{
@@ -74,16 +76,15 @@ func areaName(s scope) link {
 
 // mappedPath gives the name by which the process knows the file. An overlay maps the file of one of its layers.
 func mappedPath(s scope) link {
-	backing := uint64(1 << 25) // FMODE_BACKING
-	if s.kernel.release.atLeast(6, 14) {
-		backing = 1 << 24
-	}
+	// FMODE_BACKING moved down a bit in Linux 6.14, and in some later releases of 6.12, and another flag took its place.
+	// Only a layer's file also lies on a mount that no namespace has.
+	const backing = 1<<24 | 1<<25
 	mode, own, overlaid, paths := s.member("f_mode"), s.member("f_path"), s.of("backing_file").member("user_path"), newPathReader(s)
 	return link{text: func(w *walker, o object) []byte {
-		path := own.bytes(o.raw)
-		if mode.in(o.raw)&backing != 0 {
-			path = w.read(overlaid.address(o.address), len(path))
+		path := paths.resolve(w, own.bytes(o.raw))
+		if mode.in(o.raw)&backing != 0 && bytes.HasPrefix(path.name, []byte(unmounted)) {
+			path = paths.resolve(w, w.read(overlaid.address(o.address), int(own.Width/8)))
 		}
-		return paths.resolve(w, path).named(w)
+		return path.named(w)
 	}}
 }

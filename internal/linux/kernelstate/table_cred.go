@@ -13,6 +13,16 @@ var credTable = table{
 	},
 }
 
+// ownerCredTable is for credentials that an object has kept from its maker.
+var ownerCredTable = table{
+	name: "owner's cred", structure: "cred", shared: true,
+	rest: "Only the ids are ever asked for: by firewalls, by SO_PEERCRED, and before SIGIO is sent.",
+	rules: []rule{
+		compared("uid euid fsuid gid egid fsgid", "They say who the maker was."),
+		derived("groups", "group_info", "The list has no fixed length.", groups),
+	},
+}
+
 var keyringTable = table{
 	name: "keyring", structure: "key", shared: true,
 	rest: "The runtime names the keyring, and the host numbers it.",

@@ -15,18 +15,33 @@ var descriptorTable = table{
 		derived("object", "private_data f_op", "What the descriptor leads to depends on its type.", descriptorObject),
 		derived("locks", "", "The inode lists every process's locks.", locks),
 		followed("f_inode", "inode", "It says what kind of file this is."),
-		followed("f_cred", "cred", "Some calls check who opened the file."),
+		derived("opener", "f_cred", "A firewall asks who made a socket, and the kernel's own files ask what their opener could do.", opener),
 		followed("f_owner", "fown_struct", "It says who gets SIGIO and SIGURG."),
 		exceptBits("f_mode", always(hostFileModes), "Those bits say what this host's file system can do, or how the file came to be."),
 		live("f_pos", "Reading and writing move it."),
 		ignored("f_ep", "Watches are compared from the side of their sets."),
-		ignored("f_security", "The security modules work it out from f_cred."),
+		ignored("f_security", "The security modules work it out from the opener's labels, and the threads' are compared."),
 		ignored("f_mapping f_ra", "They belong to the page cache. FMODE_RANDOM, which is compared, is the only advice that lasts."),
 		ignored("f_wb_err f_sb_err", "They are positions among the errors of this host's disk."),
 		ignored("f_pipe", "It overlays a lock, and is a position among a FIFO's writers on this host."),
 		ignored("f_count", aCount),
 	},
 }
+
+// givenTable is for a file that each host's runtime gives the process.
+var givenTable = table{
+	name: "given", structure: "file", rest: "The file leads to this host's runtime, which has made it.",
+	rules: []rule{
+		derived("close_on_exec", "", "It is kept in the table of descriptors.", closeOnExec),
+		derived("identity", "", "Duplicates share one file, with its flags.", ownIdentity),
+		derived("locks", "", "The inode lists every process's locks.", locks),
+		followed("f_owner", "fown_struct", "It says who gets SIGIO."),
+		exceptBits("f_flags", always(^uint64(settableFlags)), "The other bits say how the runtime opened the file."),
+	},
+}
+
+// settableFlags are those that F_SETFL changes.
+const settableFlags = unix.O_APPEND | unix.O_NONBLOCK | unix.O_ASYNC | unix.O_DIRECT | unix.O_NOATIME
 
 // hostFileModes are FMODE_CAN_ATOMIC_WRITE, HAS_METADATA, CREATED, CAN_ODIRECT, the two of NONOTIFY, and NOWAIT.
 const hostFileModes = 1<<7 | 1<<13 | 1<<20 | 1<<22 | 1<<25 | 1<<26 | 1<<27
@@ -44,7 +59,7 @@ var ownerTable = table{
 	name: "fown_struct",
 	rules: []rule{
 		derived("pid", "pid", "The process knows the owner by number.", pidAt("pid", 0)),
-		followed("cred", "cred", "It says who may be signalled."),
+		followed("cred", "owner's cred", "It says who may be signalled."),
 		ignored("file", aMember),
 	},
 }
@@ -55,6 +70,25 @@ func closeOnExec(scope) link {
 			return 1
 		}
 		return 0
+	}}
+}
+
+// opener leads to the credentials of a file's opener, where any call looks at them. It leaves out an opener with a wider
+// bound on its capabilities than the process has. That was CRIU, whose credentials the file should never have had.
+func opener(s scope) link {
+	pointer, own, bound := s.member("f_cred"), s.of("task_struct").member("cred"), s.of("cred").member("cap_bset")
+	typer, whole, ids := newFileTyper(s), s.layout(credTable.name), s.layout(ownerCredTable.name)
+	return link{optional: true, children: func(w *walker, o object) {
+		cred, process := pointer.in(o.raw), own.in(w.leader.raw)
+		if cred != process && w.value(cred, bound)&^w.value(process, bound) != 0 {
+			return
+		}
+		switch _, magic := typer.of(w, o); {
+		case magic == unix.SOCKFS_MAGIC:
+			w.child(ids, cred)
+		case showsKernel(magic):
+			w.child(whole, cred)
+		}
 	}}
 }
 

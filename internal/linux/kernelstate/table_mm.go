@@ -7,6 +7,7 @@ var mmTable = table{
 	rules: []rule{
 		exceptBits("flags", passingMemoryFlags, "Those bits note what the kernel has done with this memory. Dumpability is compared by itself."),
 		followed("exe_file", "mapped file", "It is what /proc/self/exe leads to."),
+		exceptBits("context.flags", always(1<<2), "MM_CONTEXT_LOCK_LAM notes that there has been a second thread. It only keeps addresses from being tagged."),
 		compared("context.vdso", "It is an address in the process's own memory."),
 		derived("vdso", "context.vdso_image", "The process holds addresses of the vDSO's functions, so its code must be the same.", vdsoDigest),
 		refused("pinned_vm", "some of its pages are pinned for a device"),
@@ -32,10 +33,10 @@ var mmTable = table{
 	},
 }
 
-// passingMemoryFlags are MMF_VM_MERGEABLE, VM_HUGEPAGE, HAS_UPROBES, RECALC_UPROBES, MULTIPROCESS and HAS_PINNED, and
-// MMF_HUGE_ZERO_PAGE where that is bit 23.
+// passingMemoryFlags are MMF_VM_MERGEABLE, VM_HUGEPAGE, HUGE_ZERO_FOLIO, HAS_UPROBES, RECALC_UPROBES, MULTIPROCESS and
+// HAS_PINNED. Before Linux 6.18 the third was bit 23, and bit 18 had no use.
 func passingMemoryFlags(r release) uint64 {
-	mask := uint64(dumpableBits | 1<<16 | 1<<17 | 1<<19 | 1<<20 | 1<<26 | 1<<27)
+	mask := uint64(dumpableBits | 1<<16 | 1<<17 | 1<<18 | 1<<19 | 1<<20 | 1<<26 | 1<<27)
 	if !r.atLeast(6, 18) {
 		mask |= 1 << 23
 	}

@@ -9,15 +9,24 @@ var processTable = table{
 		followed("sighand", "sighand_struct", "It has the handlers."),
 		followed("fs", "fs_struct", "It has the root, the directory and the umask."),
 		followed("files", "files_struct", "It is the table of descriptors."),
-		followed("real_parent", "parent", "It shows a namespace that the process has made or entered for itself."),
+		derived("parent", "real_parent", "It shows a namespace that the process has made or entered for itself.", parentNamespaces),
 		derived("dumpable", "", "Newer kernels keep it in the task's exec_state, and older ones in the flags of its memory.", dumpable),
 		derived("xstate_permission", "", "It says which registers the processor has and the process may use, such as AMX's.", xstatePermission),
 	},
 }
 
 var parentTable = table{
-	name: "parent", structure: "task_struct", rest: "The parent is the runtime's or the supervisor's, and does not move.",
-	rules: []rule{followed("nsproxy", "nsproxy", "It shows which namespaces the process shares with its parent.")},
+	name: "parent's nsproxy", structure: "nsproxy", refines: "nsproxy",
+	rules: []rule{
+		ignored("time_ns time_ns_for_children", "Every move gives the process a time namespace of its own."),
+		ignored("pid_ns_for_children", "It says nothing of a child that the parent already has."),
+	},
+}
+
+// parentNamespaces leads to those of the parent's first thread. Any of its threads may be the one that adopts a child.
+func parentNamespaces(s scope) link {
+	parent, leader, namespaces, each := s.member("real_parent"), s.member("group_leader"), s.member("nsproxy"), s.layout(parentTable.name)
+	return link{children: func(w *walker, o object) { w.child(each, w.value(w.value(parent.in(o.raw), leader), namespaces)) }}
 }
 
 const dumpableBits = 3

@@ -178,7 +178,7 @@ func (r *Reader) checkLandlock() error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(obstacles, func(d Difference) bool { return strings.HasSuffix(d.Path, "cred.security.domain") }) {
+		if !slices.ContainsFunc(obstacles, func(d Difference) bool { return strings.HasSuffix(d.Path(), "cred.security.domain") }) {
 			return errors.New("a Landlock domain is not where the order of this kernel's security modules puts it")
 		}
 		return nil

@@ -13,7 +13,7 @@ var sockTable = table{
 		exceptBits("sk_userlocks", always(4|8|16), "Those bits say whether bind chose the address and port, which are compared."),
 		derived("filter", "sk_filter", "A filter is compared by the instructions that it was given.", socketFilter),
 		followed("sk_reuseport_cb", "sock_reuseport", "It is the group that shares the port."),
-		followed("sk_peer_cred", "cred", "It is what SO_PEERCRED returns."),
+		followed("sk_peer_cred", "owner's cred", "It is what SO_PEERCRED returns."),
 		derived("peer_pid", "sk_peer_pid", "The process knows its peer by number.", pidAt("sk_peer_pid", 0)),
 		ignored("__sk_common.skc_addrpair __sk_common.skc_portpair __sk_common.skc_listener __sk_common.skc_tw_dr __sk_common.skc_rcv_wnd "+
 			"__sk_common.skc_tw_rcv_nxt __sk_common.skc_window_clamp __sk_common.skc_tw_snd_nxt sk_scm_recv_flags",

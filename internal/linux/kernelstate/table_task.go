@@ -1,7 +1,5 @@
 package kernelstate
 
-import "bytes"
-
 var taskTable = table{
 	name: "task_struct",
 	renamed: map[string]string{
@@ -23,16 +21,17 @@ var taskTable = table{
 		ignored("real_fs", "It is the same as fs, except while the kernel borrows another for a call."),
 
 		exceptBits("flags", always(passingTaskFlags), "Those bits record the thread's past, or last for a part of one call."),
-		exceptBits("thread_info.flags", passingThreadFlags, "Those bits ask for work on the way back to user space."),
+		exceptBits("thread_info.flags", passingThreadFlags, "Those bits ask for work on the way back to user space, or are a tracer's."),
 		exceptBits("thread_info.syscall_work", always(tracedCallWork), "Those bits belong to the host's tracing and auditing."),
 		derived("blocked", "blocked saved_sigmask restore_sigmask real_blocked",
 			"A call such as ppoll puts the thread's own mask aside until it returns.", blockedSignals),
 		carried("stack", "The registers are on the kernel's stack. Read them with ptrace."),
 		carried("restart_block", "It has the deadline of an interrupted sleep, by the host's clock, and outlasts the sleep."),
-		live("sas_ss_sp sas_ss_size sas_ss_flags", "SS_AUTODISARM clears them while a handler runs."),
+		live("sas_ss_sp sas_ss_size", "SS_AUTODISARM clears them while a handler runs."),
+		derived("sas_ss_flags", "sas_ss_flags", "They mean nothing without a stack, and SS_ONSTACK means the same as none.", signalStackFlags),
 
-		derived("affinity", "user_cpus_ptr cpus_ptr cpus_mask nr_cpus_allowed",
-			"What the thread has asked for is compared. What it gets also depends on the host's processors.", affinity),
+		carried("user_cpus_ptr cpus_ptr cpus_mask nr_cpus_allowed",
+			"A thread inherits them from its runtime, which differs between hosts. Only a choice of its own is to be carried."),
 		derived("ioprio", "io_context", "The kernel makes the context when it first needs one, and only its priority is the thread's.", ioPriority),
 		derived("slice", "se", "Only a slice that sched_setattr chose is the thread's. The rest is the scheduler's.", customSlice),
 		compared("dl.dl_runtime dl.dl_deadline dl.dl_period dl.flags", "They are the parameters of SCHED_DEADLINE."),
@@ -70,6 +69,7 @@ var taskTable = table{
 		ignored("audit_context sessionid btrace_seq bpf_storage perf_ctx_data utask unwind_info curr_ret_stack curr_ret_depth ret_stack "+
 			"ftrace_timestamp trace_overrun tracing_graph_pause patch_state",
 			"They belong to the host's auditing, tracing and patching."),
+		ignored("perf_event_ctxp", "A profiler of the host's makes it, and it outlasts its events. Those of the process's own would be descriptors or areas."),
 		derived("semaphore_undo", "sysvsem", "Every thread has a list, which matters only if it is not empty.", semaphoreUndo),
 		ignored("__pad", padding),
 	},
@@ -82,16 +82,19 @@ const passingTaskFlags = 0x1 | 0x40 | 0x100 | 0x800 | 0x2000 | 0x8000 | 0x40000 
 // tracedCallWork is SYSCALL_WORK_SYSCALL_TRACEPOINT, TRACE, AUDIT and EXIT_TRAP.
 const tracedCallWork = 1<<1 | 1<<2 | 1<<4 | 1<<6
 
-// passingThreadFlags leaves the bits for speculation, RDTSC, CPUID, ports and single steps.
+// passingThreadFlags leaves the bits for speculation, RDTSC, CPUID and ports. Only a tracer sets TIF_SINGLESTEP and
+// TIF_FORCED_TF, and the kernel clears them as that lets go.
 func passingThreadFlags(r release) uint64 {
+	const forcedTrap = 1 << 24
 	if r.atLeast(6, 18) {
-		return 0xffff | 1<<19 | 1<<23 // The low half is the generic flags; then TIF_NEED_FPU_LOAD and SPEC_FORCE_UPDATE.
+		// The low half is the generic flags. Then come TIF_NEED_FPU_LOAD, SPEC_FORCE_UPDATE and SINGLESTEP.
+		return 0xffff | 1<<19 | 1<<23 | forcedTrap | 1<<25
 	}
-	// These are TIF_NOTIFY_RESUME, SIGPENDING, NEED_RESCHED, USER_RETURN_NOTIFY, UPROBE, PATCH_PENDING, NEED_FPU_LOAD,
-	// NOTIFY_SIGNAL, POLLING_NRFLAG and SPEC_FORCE_UPDATE.
-	mask := uint64(1<<1 | 1<<2 | 1<<3 | 1<<11 | 1<<12 | 1<<13 | 1<<14 | 1<<17 | 1<<21 | 1<<23)
+	// These are TIF_NOTIFY_RESUME, SIGPENDING, NEED_RESCHED, SINGLESTEP, USER_RETURN_NOTIFY, UPROBE, PATCH_PENDING,
+	// NEED_FPU_LOAD, NOTIFY_SIGNAL, POLLING_NRFLAG and SPEC_FORCE_UPDATE.
+	mask := uint64(1<<1 | 1<<2 | 1<<3 | 1<<4 | 1<<11 | 1<<12 | 1<<13 | 1<<14 | 1<<17 | 1<<21 | 1<<23 | forcedTrap)
 	if r.atLeast(6, 13) {
-		mask |= 1 << 4 // TIF_NEED_RESCHED_LAZY
+		mask |= 1 << 5 // TIF_NEED_RESCHED_LAZY took bit 4, and TIF_SINGLESTEP moved here.
 	}
 	return mask
 }
@@ -106,17 +109,10 @@ func blockedSignals(s scope) link {
 	}}
 }
 
-// affinitySize is what the kernel allocates for a mask, which may be far less than a struct cpumask.
-func affinitySize(k kernel) int { return (k.processors + 63) / 64 * 8 }
-
-func affinity(s scope) link {
-	asked, size := s.member("user_cpus_ptr"), affinitySize(s.kernel)
-	return link{text: func(w *walker, o object) []byte {
-		if asked.in(o.raw) == 0 {
-			return nil
-		}
-		return bytes.TrimRight(w.read(asked.in(o.raw), size), "\x00")
-	}}
+func signalStackFlags(s scope) link {
+	const modes = 3 // These are SS_ONSTACK and SS_DISABLE.
+	flags, size := s.member("sas_ss_flags"), s.member("sas_ss_size")
+	return link{stream: liveStream, number: func(_ *walker, o object) uint64 { return min(size.in(o.raw), 1) * (flags.in(o.raw) &^ modes) }}
 }
 
 func ioPriority(s scope) link {

@@ -1,6 +1,9 @@
 package kernelstate
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 const relearned = "They are TCP's estimates of the path and its timers, which a restored connection learns again."
 
@@ -9,7 +12,7 @@ var connectionTable = table{
 	rules: []rule{
 		derived("congestion_control", "icsk_ca_ops", "An algorithm is known by its name.", congestionControl),
 		carried("icsk_accept_queue.rskq_accept_head icsk_accept_queue.rskq_accept_tail icsk_accept_queue.qlen icsk_accept_queue.young "+
-			"icsk_accept_queue.fastopenq.rskq_rst_head icsk_accept_queue.fastopenq.rskq_rst_tail icsk_accept_queue.fastopenq.qlen",
+			"icsk_accept_queue.fastopenq.rskq_rst_head icsk_accept_queue.fastopenq.rskq_rst_tail icsk_accept_queue.fastopenq.qlen icsk_inet.sk.sk_ack_backlog",
 			"They are the connections that have no descriptor yet."),
 		ignored("icsk_accept_queue.synflood_warned", "It only keeps a warning from being logged twice."),
 		ignored("icsk_bind_hash icsk_bind2_hash unhashed_state", aMember),
@@ -23,6 +26,32 @@ var connectionTable = table{
 
 var tcp6Table = table{name: "tcp6_sock"}
 
+// These tables are for a socket that has, or has had, a peer. One that was accepted has more from its listener and its SYN
+// than any call can give to another.
+var (
+	connectedTable  = table{name: "tcp connection", structure: "tcp_sock", refines: "tcp_sock", rules: inheritedRules("")}
+	connected6Table = table{name: "tcp6 connection", structure: "tcp6_sock", refines: "tcp6_sock", rules: append(inheritedRules("tcp."),
+		ignored(within("tcp."+inetPath, "inet_saddr sk.__sk_common.skc_daddr sk.__sk_common.skc_rcv_saddr"),
+			"They are placeholders, or repeat the mapped addresses that are compared."),
+		ignored("tcp."+inetPath+"sk.__sk_common.skc_ipv6only", "It only decides what a bind or a connect may do, and a bind to one address sets it."),
+		ignored("inet6.mcast_hops inet6.mcast_oif", "TCP keeps the hop limit and the device of a received packet there."),
+	)}
+)
+
+const inetPath = "inet_conn.icsk_inet."
+
+func inheritedRules(tcp string) []rule {
+	return []rule{
+		ignored(tcp+inetPath+"sk.sk_max_ack_backlog", "It is the listener's, and a connection has no use for it."),
+		ignored(within(tcp+inetPath, "mc_index mc_ttl"), "TCP keeps the device and the TTL of a received packet there."),
+	}
+}
+
+// within gives each of some members a prefix.
+func within(prefix, members string) string {
+	return prefix + strings.ReplaceAll(members, " ", " "+prefix)
+}
+
 var tcpTable = table{
 	name: "tcp_sock",
 	rules: []rule{
@@ -33,6 +62,7 @@ var tcpTable = table{
 		carried("snd_nxt snd_wnd snd_wl1 max_window rcv_wnd rcv_wup rcv_mwnd_seq window_clamp snd_up urg_seq out_of_order_queue",
 			"They are the windows, and what is in flight. Repair mode sets them, and its first probe changes them."),
 		carried("tsoffset", "It is relative to the host's clock. The timestamps that it gives must not go back."),
+		exceptBits("rx_opt.sack_ok", always(4), "TCP_DSACK_SEEN notes that the peer has reported a duplicate, which it will do again."),
 		ignored("repair_queue", "It matters only in repair mode."),
 		ignored("af_specific", "It follows from the addresses."),
 		ignored("rx_opt.ts_recent_stamp rx_opt.ts_recent rx_opt.rcv_tsval rx_opt.rcv_tsecr rx_opt.saw_tstamp rx_opt.dsack rx_opt.num_sacks "+

@@ -19,7 +19,7 @@ func otherKernels(t *testing.T) []kernel {
 		version, err := parseRelease(filepath.Base(path))
 		check(t, err)
 		modules := []securityModule{moduleLockdown, moduleCapability, moduleLandlock, moduleYama, moduleAppArmor, moduleTomoyo, moduleBPF}
-		all = append(all, kernel{types: types, release: version, securityModules: modules, processors: 64})
+		all = append(all, kernel{types: types, release: version, securityModules: modules})
 	}
 	return all
 }

@@ -14,7 +14,6 @@ type kernel struct {
 	release release
 	// securityModules are the active ones, in the order in which they were given room in each security blob.
 	securityModules []securityModule
-	processors      int // that it could ever have
 }
 
 // A release is a kernel's major and minor version.

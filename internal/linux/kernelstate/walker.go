@@ -27,7 +27,7 @@ type walker struct {
 	// pidNamespace is the process's own, and pidLevel is how deeply that is nested.
 	pidNamespace, pidLevel uint64
 
-	key  key     // of the entry that is being written
+	key  Key     // of the entry that is being written
 	path []*link // from that entry to what is being written
 
 	identities map[uint64]uint64
@@ -56,7 +56,7 @@ func newWalker(m *memory) *walker {
 }
 
 func (w *walker) reset(out *Snapshot) {
-	w.out, w.key, w.epolls = out, key{}, w.epolls[:0]
+	w.out, w.key, w.epolls = out, Key{}, w.epolls[:0]
 	w.memory.release()
 	clear(w.identities)
 	clear(w.records)
@@ -68,11 +68,11 @@ func (w *walker) reset(out *Snapshot) {
 func (w *walker) obstacle(kind Kind, why string) { w.obstacleAt("", kind, why) }
 
 func (w *walker) obstacleAt(member string, kind Kind, why string) {
-	path := w.key.String()
+	var path string
 	for _, l := range w.path {
 		path = join(path, l.name)
 	}
-	w.out.obstacles = append(w.out.obstacles, Difference{Kind: kind, Path: join(path, member), Detail: why})
+	w.out.obstacles = append(w.out.obstacles, Difference{Kind: kind, Entry: w.key, Member: join(path, member), Detail: why})
 }
 
 var zeros [maxRead]byte
@@ -148,7 +148,7 @@ func (w *walker) identity(address uint64) uint64 {
 	}
 	name, ok := w.identities[address]
 	if !ok {
-		name = mix(mix(mix(0, uint64(w.key.class)), w.key.number), w.key.item)
+		name = mix(mix(mix(0, uint64(w.key.Class)), w.key.Number), w.key.item)
 		for _, l := range w.path {
 			name = mix(name, l.seed)
 		}
@@ -164,7 +164,7 @@ func mix(hash, word uint64) uint64 {
 }
 
 // entry writes the structure at an address as an entry.
-func (w *walker) entry(k key, l *layout, address uint64) {
+func (w *walker) entry(k Key, l *layout, address uint64) {
 	w.key = k
 	start := w.out.ends()
 	w.child(l, address)

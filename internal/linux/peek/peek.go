@@ -71,6 +71,11 @@ func (b *Builder) LoadCallable(name string) (*ebpf.Program, error) {
 	return b.load(&ebpf.ProgramSpec{Name: name, Type: ebpf.Syscall, Flags: unix.BPF_F_SLEEPABLE})
 }
 
+// LoadPlain is like [Builder.LoadCallable], for instructions that need none of the kernel's types.
+func LoadPlain(name string, code asm.Instructions) (*ebpf.Program, error) {
+	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.Syscall, Flags: unix.BPF_F_SLEEPABLE, License: license, Instructions: code})
+}
+
 func (b *Builder) load(spec *ebpf.ProgramSpec) (*ebpf.Program, error) {
 	spec.Instructions, spec.License = b.code, license
 	b.code = nil

@@ -15,15 +15,12 @@ type Reader struct{ program *ebpf.Program }
 // NewReader needs Linux 5.14.
 func NewReader() (Reader, error) {
 	const word = -8
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-		Name: "perch_read", Type: ebpf.Syscall, Flags: unix.BPF_F_SLEEPABLE, License: license,
-		Instructions: asm.Instructions{ // whose context is an address, which becomes the result, and a size
-			asm.Mov.Reg(asm.R6, asm.R1), asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.RFP, word, asm.R0, asm.DWord),
-			asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, word),
-			asm.LoadMem(asm.R2, asm.R6, 8, asm.DWord), asm.JGT.Imm(asm.R2, 8, "end"), asm.LoadMem(asm.R3, asm.R6, 0, asm.DWord),
-			asm.FnProbeReadKernel.Call(),
-			asm.LoadMem(asm.R1, asm.RFP, word, asm.DWord).WithSymbol("end"), asm.StoreMem(asm.R6, 0, asm.R1, asm.DWord), asm.Return(),
-		},
+	program, err := LoadPlain("perch_read", asm.Instructions{ // whose context is an address, which becomes the result, and a size
+		asm.Mov.Reg(asm.R6, asm.R1), asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.RFP, word, asm.R0, asm.DWord),
+		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, word),
+		asm.LoadMem(asm.R2, asm.R6, 8, asm.DWord), asm.JGT.Imm(asm.R2, 8, "end"), asm.LoadMem(asm.R3, asm.R6, 0, asm.DWord),
+		asm.FnProbeReadKernel.Call(),
+		asm.LoadMem(asm.R1, asm.RFP, word, asm.DWord).WithSymbol("end"), asm.StoreMem(asm.R6, 0, asm.R1, asm.DWord), asm.Return(),
 	})
 	return Reader{program}, err
 }

@@ -5,7 +5,6 @@ package standby
 import (
 	"encoding/gob"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -96,6 +95,9 @@ type descriptorMessage struct {
 }
 
 func (*descriptorKind) send(s *Source) error {
+	if o := s.observation; o != nil {
+		<-o.done // To read a descriptor may change it for a moment.
+	}
 	records, err := peek.OfProcess[fileRecord](s.engine.files, s.pid)
 	if err != nil {
 		return err
@@ -184,7 +186,8 @@ func (k *descriptorKind) receive(t *Standby) error {
 	if err := k.growTable(t, m.TableSize); err != nil {
 		return err
 	}
-	table := descriptorTable{stub: t.stub, end: streamCount, pipes: map[uint64]int{}}
+	table := newDescriptorTable(t.stub)
+	table.expect(m.Descriptors)
 	caller := t.pid
 	for i := range m.Descriptors {
 		d := &m.Descriptors[i]
@@ -229,61 +232,4 @@ func (k *descriptorKind) growTable(t *Standby, size uint64) error {
 	t.stub.add(unix.SYS_DUP3, 0, min(size, limit[1])-1, 0)
 	t.stub.add(unix.SYS_CLOSE, min(size, limit[1])-1)
 	return t.stub.run(t.pid)
-}
-
-// A descriptorTable foresees the standby's descriptors, so that one list of calls can make them all. It takes them in
-// rising order. The standard streams are open until they are replaced.
-type descriptorTable struct {
-	stub *stub
-	// free has the gaps below end, in order.
-	free []int
-	end  int
-	// pipes has a descriptor for each pipe that has been made.
-	pipes map[uint64]int
-}
-
-// lowest returns the descriptor that the nth call from now will give, counting from zero.
-func (table *descriptorTable) lowest(n int) int {
-	if n < len(table.free) {
-		return table.free[n]
-	}
-	return table.end + n - len(table.free)
-}
-
-// create adds a call that opens one file.
-func (table *descriptorTable) create(number uint64, args ...uint64) int {
-	table.stub.expect(table.lowest(0), number, args...)
-	return table.lowest(0)
-}
-
-// createPair adds a call that opens two files, and whose last argument is for them. It keeps the first or the second.
-func (table *descriptorTable) createPair(keep int, number uint64, args ...uint64) int {
-	table.stub.add(number, append(slices.Clip(args), table.stub.placeWords(0))...)
-	table.stub.add(unix.SYS_CLOSE, uint64(table.lowest(1-keep)))
-	return table.lowest(keep)
-}
-
-func (table *descriptorTable) add(d *descriptor) {
-	s, fd := table.stub, uint64(d.FD)
-	if d.File == nil {
-		s.add(unix.SYS_DUP3, uint64(d.Original), fd, 0)
-	} else {
-		if got := d.File.open(table, d); got != d.FD {
-			s.add(unix.SYS_DUP3, uint64(got), fd, 0)
-			s.add(unix.SYS_CLOSE, uint64(got))
-		}
-		if d.Flags&unix.O_PATH == 0 {
-			s.add(unix.SYS_FCNTL, fd, unix.F_SETFL, d.Flags)
-		}
-	}
-	if d.Owner != [2]uint64{} {
-		s.add(unix.SYS_FCHOWN, fd, d.Owner[0], d.Owner[1])
-	}
-	if d.CloseOnExec {
-		s.add(unix.SYS_FCNTL, fd, unix.F_SETFD, unix.FD_CLOEXEC)
-	}
-	for ; table.end < d.FD; table.end++ {
-		table.free = append(table.free, table.end)
-	}
-	table.end = max(table.end, d.FD+1)
 }

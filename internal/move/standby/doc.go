@@ -11,14 +11,15 @@
 //  3. [Source.Converge] makes rounds, and slows a process that writes faster than its link. In a round each kind of state
 //     in kinds.go sends its part, and the same kind applies it to the standby.
 //  4. [Source.Freeze] stops the threads as their tracer, and makes the last round, which adds descriptors, signals and
-//     registers. The target reads the standby back and compares, and asks the [Witness]. Receive then returns.
+//     registers. The target reads the standby back and compares, and then compares all that the two kernels hold of the
+//     two processes (witness.go). Receive then returns.
 //  5. [Standby.Release] is the point of no return, and [Source.Kill] ends the old copy. Until then [Source.Close] and
 //     [Standby.Discard] abort. So does the death of either mover: the source runs on, and the standby is killed.
 //
 // The stream flows one way. Both ends must be the same release.
 //
 // State that no kind claims gives a [Refusal] at either end, in the rounds and again in the freeze. It means "use CRIU".
-// The kinds know only what they list, so a caller must also make the checks of package criu, and give a Witness.
+// Nothing here looks inside the task's namespaces, so a caller must also make the checks of package criu.
 //
 // It needs x86-64 and Linux 6.7 with BTF. It has run only on Linux 7.3.
 package standby

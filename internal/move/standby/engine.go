@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/linux/kernelstate"
 	"perch.example/perch/internal/linux/peek"
 )
 
@@ -22,6 +23,7 @@ type Engine struct {
 	process, threads, areas, files, addresses *ebpf.Program
 	probe                                     *hidden.Probe
 	words                                     *peek.Reader
+	states                                    *kernelstate.Reader
 	// level is the depth of the caller's PID namespace.
 	level uint64
 	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
@@ -65,6 +67,9 @@ func (e *Engine) load() (err error) {
 		return err
 	}
 	e.words = &words
+	if e.states, err = kernelstate.Open(); err != nil {
+		return err
+	}
 	if e.restarts, err = findRestartFunctions(); err != nil {
 		return err
 	}
@@ -115,6 +120,9 @@ func (e *Engine) Close() error {
 	}
 	if e.words != nil {
 		err = errors.Join(err, e.words.Close())
+	}
+	if e.states != nil {
+		err = errors.Join(err, e.states.Close())
 	}
 	return err
 }

@@ -24,6 +24,16 @@ func (s *Source) isGiven(r *fileRecord) bool {
 	return name == s.options.Streams[r.FD]
 }
 
+// givenStreams returns the descriptors of those that the task still has.
+func (s *Source) givenStreams() (all []int) {
+	for fd := range streamCount {
+		if s.isGiven(&fileRecord{FD: uint64(fd)}) {
+			all = append(all, fd)
+		}
+	}
+	return all
+}
+
 func (*givenStream) read(*Source, *fileRecord) error { return nil }
 
 func (*givenStream) open(_ *descriptorTable, d *descriptor) int { return d.FD }

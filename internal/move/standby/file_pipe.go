@@ -85,13 +85,37 @@ func (p *pipeEnd) peek(own int) error {
 	return os.NewSyscallError("read", err)
 }
 
-// open makes a pipe for its first end, and reaches that through /proc for any other.
+// A pipeIndex has the descriptors of each pipe's open files, in rising order.
+type pipeIndex map[uint64][]*descriptor
+
+func indexPipes(all []descriptor) pipeIndex {
+	index := pipeIndex{}
+	for i := range all {
+		if end, ok := all[i].File.(*pipeEnd); ok {
+			index[end.Pipe] = append(index[end.Pipe], &all[i])
+		}
+	}
+	return index
+}
+
+// open makes a pipe for its first end, and keeps the opposite end if the source has that. It reaches any further end
+// through /proc, as the source must have done. Such an end has O_LARGEFILE.
 func (p *pipeEnd) open(table *descriptorTable, d *descriptor) int {
-	if first, ok := table.pipes[p.Pipe]; ok {
+	const largeFile = 0o100000 // Package unix has libc's value, which is zero.
+	if table.pipes == nil {
+		table.pipes = indexPipes(table.coming)
+	}
+	ends := table.pipes[p.Pipe]
+	if first := ends[0].FD; first != d.FD {
 		return table.create(unix.SYS_OPEN, table.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", first)), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
 	}
-	table.pipes[p.Pipe] = d.FD
-	got := table.createPair(int(d.Flags&unix.O_WRONLY), unix.SYS_PIPE)
+	twin := noTwin
+	for _, end := range ends {
+		if (end.Flags^d.Flags)&unix.O_ACCMODE != 0 && end.Flags&largeFile == 0 {
+			twin = end.FD
+		}
+	}
+	got := table.createPair(int(d.Flags&unix.O_WRONLY), twin, unix.SYS_PIPE)
 	table.stub.expect(p.Size, unix.SYS_FCNTL, uint64(got), unix.F_SETPIPE_SZ, uint64(p.Size))
 	return got
 }

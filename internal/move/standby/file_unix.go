@@ -21,7 +21,7 @@ func (o *orphanedSocket) read(_ *Source, r *fileRecord) error {
 }
 
 func (o *orphanedSocket) open(table *descriptorTable, _ *descriptor) int {
-	return table.createPair(0, unix.SYS_SOCKETPAIR, unix.AF_UNIX, o.Type, 0)
+	return table.createPair(0, noTwin, unix.SYS_SOCKETPAIR, unix.AF_UNIX, o.Type, 0)
 }
 
 func (*orphanedSocket) fill(*Standby, *descriptor) error { return nil }

@@ -24,9 +24,10 @@ type namedKind struct {
 // newKinds returns the kinds in the order of a round.
 func newKinds() []namedKind {
 	return []namedKind{
-		{"process", new(processKind)},  // It is first, since the others use its record.
-		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
-		{"files", new(fileKind)},       // They come before the pages, which a change to a mapped file could drop.
+		{"kernel state", new(observerKind)}, // It only starts a snapshot, which takes a while.
+		{"process", new(processKind)},       // It is early, since the others use its record.
+		{"handlers", new(handlerKind)},      // They come before any signal is queued, since SIG_IGN discards those.
+		{"files", new(fileKind)},            // They come before the pages, which a change to a mapped file could drop.
 		{"areas", new(areaKind)},
 		{"pages", new(pageKind)},
 		{"threads", new(threadKind)}, // The first gives up its privileges here.
@@ -38,7 +39,8 @@ func newKinds() []namedKind {
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"registers", new(registerKind)},     // This takes the stub away, so no later kind can make calls.
 		{"clocks", new(clockKind)},
-		{"state", new(readBackKind)}, // It is last, since it compares the finished standby.
+		{"state", new(readBackKind)}, // These are last, since they compare the finished standby.
+		{"kernel state", new(witnessKind)},
 	}
 }
 

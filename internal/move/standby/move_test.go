@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{"inotify", "0", "inotify"},
 		{"child", "0", "has a child"},
 		{"shared-memory", "0", "no path leads to /dev/zero"},
-		{"deleted-file", "0", "no path leads to"},
+		{"deleted-file", "0", "gone is deleted"},
 		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
 	} {
 		t.Run(row.kind, func(t *testing.T) {
@@ -92,7 +93,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 }
 
 func TestLocksAreTakenOnTheTargetsOwnFile(t *testing.T) {
-	k := start(t, compile(t, "kinds"), "locks")
+	k := startUnder(t, func(how *syscall.ProcAttr) { how.Sys.Cloneflags |= unix.CLONE_NEWNS }, compile(t, "kinds"), "locks")
 	k.ask()
 	check(os.WriteFile(k.dir+"/copy", nil, 0o600))
 	k.prepare = func() error {
@@ -109,13 +110,10 @@ func TestLocksAreTakenOnTheTargetsOwnFile(t *testing.T) {
 func TestASlowLaunchDoesNotSetTheClocksBack(t *testing.T) {
 	k := start(t, compile(t, "kinds"), "clock")
 	k.ask()
-	launching := make(chan struct{})
 	k.prepare = func() error {
 		time.Sleep(2 * longestClockWait)
-		close(launching)
 		return nil
 	}
-	k.beforeFreeze = func() { <-launching }
 	k.mustMove()
 	if k.ask() != "1" {
 		t.Error("its clock has gone back, or far forward")
@@ -141,21 +139,39 @@ func TestAChangeAfterTheRoundsIsRefusedInTheFreeze(t *testing.T) {
 	k.ask()
 }
 
+// No kind knows of these. The first are the process's own, and are found before it is stopped.
+func TestTheWitnessFindsWhatNoKindLists(t *testing.T) {
+	program := compile(t, "kinds")
+	for _, row := range []struct {
+		kind, member string
+		inRounds     bool
+	}{
+		{"subreaper", "process.signal.is_child_subreaper", true},
+		{"own-host-name", "thread[1].nsproxy.uts_ns", true},
+		{"semaphore-undo", "thread[1].semaphore_undo", true},
+		{"random-advice", "fd[4].f_mode", false},
+	} {
+		t.Run(row.kind, func(t *testing.T) {
+			k := start(t, program, row.kind)
+			k.ask()
+			var frozen bool
+			k.beforeFreeze = func() { frozen = true }
+			k.mustRefuse(row.member)
+			if frozen == row.inRounds {
+				t.Errorf("the move came to its freeze: %v", frozen)
+			}
+			k.ask()
+		})
+	}
+}
+
 func TestUnreadDataIsCarried(t *testing.T) {
 	k := start(t, compile(t, "churn"), "1")
 	k.ask()
-	var frozen bool
-	k.link = func(to io.Writer) io.Writer {
-		return writerFunc(func(b []byte) (int, error) {
-			if frozen { // The first write of the last round comes before the descriptors are read.
-				frozen = false
-				must(k.clients[0].WriteString("\n"))
-				eventually(t, "the question has arrived", func() bool { return must(unix.IoctlGetInt(descriptorOf(k.clients[0]), unix.SIOCOUTQ)) == 0 })
-			}
-			return to.Write(b)
-		})
+	k.whileStopped = func() {
+		must(k.clients[0].WriteString("\n"))
+		eventually(t, "the question has arrived", func() bool { return must(unix.IoctlGetInt(descriptorOf(k.clients[0]), unix.SIOCOUTQ)) == 0 })
 	}
-	k.beforeFreeze = func() { frozen = true }
 	k.mustMove()
 	if got := k.exchange(k.clients[0], ""); got != "2 0" {
 		t.Errorf("the answer is %q", got)
@@ -250,29 +266,6 @@ func TestACutStreamLeavesOnlyTheSource(t *testing.T) {
 	}
 }
 
-type fixedWitness struct{ verdict error }
-
-func (fixedWitness) Describe(int) ([]byte, error) { return []byte("the source"), nil }
-
-func (w fixedWitness) Compare(_ int, description []byte) error {
-	if string(description) != "the source" {
-		return errors.New("the description is lost")
-	}
-	return w.verdict
-}
-
-func TestTheWitnessDecides(t *testing.T) {
-	k := start(t, compile(t, "kinds"), "plain")
-	k.ask()
-	k.source.Witness = fixedWitness{}
-	k.mustRefuse("cannot compare")
-	k.target.Witness = fixedWitness{errors.New("a member differs")}
-	k.mustRefuse("a member differs")
-	k.target.Witness = fixedWitness{}
-	k.mustMove()
-	k.ask()
-}
-
 func TestAnotherVDSOIsRefused(t *testing.T) {
 	own, _, err := readVDSO(os.Getpid())
 	check(err)
@@ -342,7 +335,8 @@ func BenchmarkFreeze(b *testing.B) {
 	b.Run("redis", redis(1))
 	b.Run("redis-1000-connections", redis(1000))
 	b.Run("jvm-200-threads", func(b *testing.B) {
-		k := start(b, must(exec.LookPath("java")), "-Xmx256m", must(os.Getwd())+"/testdata/Counter.java")
+		// Both copies share /tmp here, so the source's lock on its counters' file would keep the standby from that.
+		k := start(b, must(exec.LookPath("java")), "-Xmx256m", "-XX:-UsePerfData", must(os.Getwd())+"/testdata/Counter.java")
 		measureFreeze(b, k, func() { k.ask() })
 	})
 }

@@ -4,37 +4,19 @@ package standby
 
 import "perch.example/perch/internal/linux/peek"
 
-// A Witness compares all of two processes' state in their kernels, and so finds what no kind lists. Each move has its own.
-type Witness interface {
-	// Describe reads the frozen source.
-	Describe(pid int) ([]byte, error)
-	// Compare reads the finished standby. Any error keeps that from running.
-	Compare(pid int, description []byte) error
-}
-
 // readBackKind reads the finished standby as the source was read, and refuses it unless the two are equal.
 type readBackKind struct{}
 
 type readBackMessage struct {
-	Limits      [16][2]uint64
-	Handlers    [64][4]uint64
-	Description []byte
+	Limits   [16][2]uint64
+	Handlers [64][4]uint64
 }
 
-func (readBackKind) send(s *Source) (err error) {
+func (readBackKind) send(s *Source) error {
 	if !s.frozen {
 		return nil
 	}
-	if err := s.stream.Flush(); err != nil {
-		return err
-	}
-	m := readBackMessage{Limits: s.process.Limits, Handlers: s.process.Handlers}
-	if s.options.Witness != nil {
-		if m.Description, err = s.options.Witness.Describe(s.pid); err != nil {
-			return refuse("%v", err)
-		}
-	}
-	return s.put(&m)
+	return s.put(&readBackMessage{Limits: s.process.Limits, Handlers: s.process.Handlers})
 }
 
 func (readBackKind) receive(t *Standby) error {
@@ -51,19 +33,7 @@ func (readBackKind) receive(t *Standby) error {
 	if err := readBackThreads(t); err != nil {
 		return err
 	}
-	if err := readBackAreas(t); err != nil {
-		return err
-	}
-	if t.options.Witness == nil {
-		if m.Description != nil {
-			return refuse("the source has described it, and this host cannot compare that")
-		}
-		return nil
-	}
-	if err := t.options.Witness.Compare(t.pid, m.Description); err != nil {
-		return refuse("%v", err)
-	}
-	return nil
+	return readBackAreas(t)
 }
 
 func readBackProcess(t *Standby, m *readBackMessage) error {

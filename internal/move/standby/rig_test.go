@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -73,8 +74,10 @@ type task struct {
 	link          func(io.Writer) io.Writer
 	beforeFreeze  func()
 	beforeRelease func(standby int)
-	abort         bool
-	lastFreeze    time.Duration
+	// whileStopped comes between the source's stop and its last round.
+	whileStopped func()
+	abort        bool
+	lastFreeze   time.Duration
 }
 
 func needRoot(t testing.TB) {
@@ -121,7 +124,7 @@ func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) 
 	check(inNetwork(k.network, func() (err error) {
 		check(Identity{Clocks: Clocks{1000 * time.Hour, 2000 * time.Hour}}.UnshareClocks())
 		how := &syscall.ProcAttr{
-			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID},
+			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWIPC},
 		}
 		runtime(how)
 		k.pid, err = syscall.ForkExec(words[0], words, how)
@@ -207,6 +210,39 @@ func (k *task) ask() string {
 	return rest
 }
 
+// A pipeline stands for the agents, which begin no freeze until the target has applied every round.
+type pipeline struct {
+	from, to *net.UnixConn
+	// applied is what the target had read when it last asked for more.
+	written, applied atomic.Int64
+	read             int64
+	ended            atomic.Bool
+}
+
+func (p *pipeline) Write(b []byte) (int, error) {
+	n, err := p.to.Write(b)
+	p.written.Add(int64(n))
+	return n, err
+}
+
+func (p *pipeline) Read(b []byte) (int, error) {
+	p.applied.Store(p.read)
+	n, err := p.from.Read(b)
+	p.read += int64(n)
+	return n, err
+}
+
+// catchUp fails if the target has given up.
+func (p *pipeline) catchUp() error {
+	for p.applied.Load() < p.written.Load() {
+		if p.ended.Load() {
+			return io.ErrClosedPipe
+		}
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 50_000}, nil) // The runtime's sleeps last a millisecond.
+	}
+	return nil
+}
+
 // socketPair returns a link with buffers, as a real one has.
 func socketPair() (from, to *net.UnixConn) {
 	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
@@ -225,7 +261,7 @@ func (k *task) launcher(network netns.NsHandle) Launcher {
 			check(k.prepare())
 		}
 		check(id.UnshareClocks())
-		how := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID}}
+		how := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWIPC}}
 		k.runtime(how)
 		return syscall.ForkExec(id.Program, []string{id.Program}, how)
 	}
@@ -236,28 +272,45 @@ func (k *task) move() error {
 	network := newNetwork()
 	defer func() { network.Close() }()
 	from, to := socketPair()
+	agents := &pipeline{from: from, to: to}
 	var standby *Standby
 	received := make(chan error)
 	k.target.Launch = k.launcher(network)
 	go func() {
 		var err error
-		standby, err = k.engine.Receive(from, k.target)
+		standby, err = k.engine.Receive(agents, k.target)
+		agents.ended.Store(true)
 		from.Close()
 		received <- err
 	}()
-	var stream io.Writer = to
+	var stream io.Writer = agents
 	if k.link != nil {
-		stream = k.link(to)
+		stream = k.link(agents)
 	}
 	source, err := k.engine.NewSource(k.pid, stream, k.source)
 	if err == nil {
 		defer source.Close()
 		err = source.Converge(k.Context())
 	}
+	if err == nil {
+		err = agents.catchUp()
+	}
+	if err == nil { // The task has run meanwhile.
+		_, err = source.Round()
+	}
+	if err == nil {
+		err = agents.catchUp()
+	}
 	if err == nil && k.beforeFreeze != nil {
 		k.beforeFreeze()
 	}
 	began := time.Now()
+	if err == nil {
+		err = source.Stop()
+	}
+	if err == nil && k.whileStopped != nil {
+		k.whileStopped()
+	}
 	if err == nil {
 		err = source.Freeze()
 	}

@@ -42,8 +42,6 @@ type SourceOptions struct {
 	// Streams has what /proc calls the standard input, output and error that the task was started with, such as "pipe:[7]".
 	// For each that it still has, the standby keeps its launcher's. One without a name is carried like any other file.
 	Streams [streamCount]string
-	// Witness describes the frozen process. Only tests may leave it out.
-	Witness Witness
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.
@@ -68,13 +66,14 @@ type Source struct {
 	stoppedAt Clocks
 
 	// The rest is this round's, and is left by each kind for the later ones.
-	frozen    bool
-	process   processRecord
-	threads   []threadRecord
-	areas     []areaRecord
-	private   []precopy.Private
-	emptied   []precopy.Span
-	pageBytes uint64
+	frozen      bool
+	observation *observation
+	process     processRecord
+	threads     []threadRecord
+	areas       []areaRecord
+	private     []precopy.Private
+	emptied     []precopy.Span
+	pageBytes   uint64
 }
 
 // NewSource starts to move a process, and writes the preface. It stops the process for a moment.

@@ -36,8 +36,6 @@ type TargetOptions struct {
 	Launch Launcher
 	// AwaitFiles returns once the task's files are as they were at its freeze. It is nil if they always are.
 	AwaitFiles func() error
-	// Witness compares the finished standby with its source. Only tests may leave it out.
-	Witness Witness
 }
 
 // A Standby is the stopped copy of a process. It is killed if its mover ends before Release.

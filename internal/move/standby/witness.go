@@ -1,0 +1,179 @@
+//go:build amd64
+
+package standby
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"perch.example/perch/internal/linux/kernelstate"
+)
+
+// The kinds know only what they list. The witness finds the rest: it compares all that the two kernels hold of the source
+// and of the standby, but for what package kernelstate declares irrelevant.
+//
+// The comparison in the freeze is the one that makes a move safe. Those in the rounds only spare a task a freeze
+// that would be in vain, so they leave out whatever could be a false alarm.
+
+const (
+	// The first rounds are all observed. A task may then wait long for its turn, and observing it is to take only one part
+	// in observingShare of that time.
+	firstRounds, observingShare = 2, 20
+)
+
+// An observation is a snapshot of the source, which is taken while a round's first kinds do their work.
+type observation struct {
+	done     chan struct{}
+	snapshot kernelstate.Snapshot
+	options  kernelstate.Options
+	err      error
+	// nextAt is when another is due.
+	nextAt time.Time
+}
+
+// observerKind starts the source's observation, in the rounds that have one.
+type observerKind struct {
+	rounds int
+	last   *observation
+}
+
+func (k *observerKind) send(s *Source) error {
+	k.rounds++
+	s.observation = nil
+	if !s.frozen && k.rounds > firstRounds && time.Now().Before(k.last.nextAt) {
+		return nil
+	}
+	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams()}}
+	s.observation, k.last = o, o
+	go func(frozen bool) {
+		defer close(o.done)
+		began := time.Now()
+		o.err = o.take(s.engine.states, s.pid, frozen)
+		o.nextAt = began.Add(observingShare * time.Since(began))
+	}(s.frozen)
+	return nil
+}
+
+func (*observerKind) receive(*Standby) error { return nil }
+
+// take looks again at a running process that seems to have an obstacle, since the kernel may have been in the midst of a
+// change. It keeps the last snapshot, and returns the refusal for an obstacle that has been in every one.
+func (o *observation) take(reader *kernelstate.Reader, pid int, frozen bool) error {
+	const looks = 3
+	var lasting []kernelstate.Difference
+	for look := range looks {
+		if err := reader.Take(pid, &o.snapshot, o.options); err != nil {
+			return refuse("%v", err)
+		}
+		found := slices.Clone(o.snapshot.Obstacles())
+		if frozen {
+			return refuseDifferences(found)
+		}
+		lasting = slices.DeleteFunc(found, func(d kernelstate.Difference) bool {
+			return d.Kind == kernelstate.Unreadable || look > 0 && !slices.Contains(lasting, d)
+		})
+		if len(lasting) == 0 {
+			break
+		}
+	}
+	return refuseDifferences(lasting)
+}
+
+// refuseDifferences returns nil if there are none.
+func refuseDifferences(all []kernelstate.Difference) error {
+	const mostNamed = 4
+	var named []string
+	for _, d := range all[:min(len(all), mostNamed)] {
+		named = append(named, d.String())
+	}
+	switch {
+	case len(all) == 0:
+		return nil
+	case len(all) > mostNamed:
+		return refuse("%s; and %d more", strings.Join(named, "; "), len(all)-mostNamed)
+	}
+	return refuse("%s", strings.Join(named, "; "))
+}
+
+// witnessKind sends the source's snapshot, and compares the standby with that.
+type witnessKind struct {
+	// source is the last snapshot that has been sent, or received.
+	source *kernelstate.Snapshot
+	own    kernelstate.Snapshot
+	// suspects are the differences of the round before.
+	suspects map[kernelstate.Difference]bool
+}
+
+// A witnessMessage is empty in a round without an observation.
+type witnessMessage struct {
+	Snapshot []byte
+	Given    []int
+}
+
+func (k *witnessKind) send(s *Source) error {
+	o := s.observation
+	if o == nil {
+		return s.put(witnessMessage{})
+	}
+	if err := s.stream.Flush(); err != nil {
+		return err
+	}
+	<-o.done
+	if o.err != nil {
+		return o.err
+	}
+	m := witnessMessage{Snapshot: o.snapshot.Encode(nil, k.source), Given: o.options.Given}
+	k.source = &o.snapshot
+	return s.put(m)
+}
+
+func (k *witnessKind) receive(t *Standby) (err error) {
+	var m witnessMessage
+	if err := t.get(&m); err != nil || m.Snapshot == nil && !t.frozen {
+		return err
+	}
+	if k.source, err = kernelstate.Decode(m.Snapshot, k.source); err != nil {
+		return err
+	}
+	if err := t.engine.states.Take(t.pid, &k.own, kernelstate.Options{Given: m.Given}); err != nil {
+		return refuse("%v", err)
+	}
+	if t.frozen {
+		return refuseDifferences(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen))
+	}
+	return k.judgeRound(kernelstate.Compare(k.source, &k.own, kernelstate.Running))
+}
+
+// judgeRound refuses a difference that no kind will mend, once it has been seen in two rounds.
+func (k *witnessKind) judgeRound(found []kernelstate.Difference) error {
+	found = slices.DeleteFunc(found, mayBeMended)
+	earlier := k.suspects
+	k.suspects = make(map[kernelstate.Difference]bool, len(found))
+	for _, d := range found {
+		k.suspects[d] = true
+	}
+	return refuseDifferences(slices.DeleteFunc(found, func(d kernelstate.Difference) bool { return !earlier[d] }))
+}
+
+// mendedMembers has the starts of the names of those members that a kind sets. It may do so only in the freeze, or the source
+// may have changed one since the kind read it. To list one too many only leaves it to the freeze.
+var mendedMembers = map[kernelstate.Class][]string{
+	kernelstate.Process: {
+		"dumpable", "fs.pwd", "fs.umask", "sighand.", "signal.rlim", "mm.flags", "mm.saved_auxv", "mm.brk",
+		"mm.context.pkey_allocation_map", "mm.context.execute_only_pkey", "mm.start_", "mm.end_", "mm.arg_", "mm.env_",
+	},
+	kernelstate.Thread: {
+		"comm", "cred.", "real_cred.", "clear_child_tid", "robust_list", "rseq", "timer_slack_ns", "personality", "atomic_flags",
+		"static_prio", "normal_prio", "policy", "rt_priority", "ioprio",
+	},
+}
+
+// mayBeMended is true of whole entries too, which come and go, and of areas and descriptors.
+func mayBeMended(d kernelstate.Difference) bool {
+	members, isCompared := mendedMembers[d.Entry.Class]
+	if !isCompared || d.Member == "" || d.Kind.IsObstacle() {
+		return true
+	}
+	return slices.ContainsFunc(members, func(start string) bool { return strings.HasPrefix(d.Member, start) })
+}
