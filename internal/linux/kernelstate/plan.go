@@ -48,14 +48,14 @@ func newPlan(c *compiler) (*plan, error) {
 }
 
 // write makes the entries, in the order of their keys.
-func (p *plan) write(w *walker, threads, areas []uint64, options Options) {
+func (p *plan) write(w *walker, threads, areas []uint64) {
 	leader := w.value(threads[0], p.task.leader)
 	w.leader = object{leader, bytes.Clone(w.read(leader, p.thread.size))}
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
 	w.entry(Key{Class: Process}, p.process, leader)
 	p.writeThreads(w, threads)
 	p.writeAreas(w, areas)
-	p.writeDescriptors(w, options)
+	p.writeDescriptors(w)
 	for _, set := range w.epolls {
 		p.writeWatches(w, set)
 	}
@@ -143,7 +143,7 @@ type openFile struct {
 	closeOnExec bool
 }
 
-func (p *plan) writeDescriptors(w *walker, options Options) {
+func (p *plan) writeDescriptors(w *walker) {
 	const perRead, most = maxRead / 8, 1 << 30
 	w.key = Key{Class: Process}
 	table := w.value(p.task.files.in(w.leader.raw), p.fds.table)
@@ -170,7 +170,7 @@ func (p *plan) writeDescriptors(w *walker, options Options) {
 	}
 	var given []uint64
 	for _, fd := range all {
-		if slices.Contains(options.Given, int(fd.key.Number)) {
+		if slices.Contains(w.options.Given, int(fd.key.Number)) {
 			given = append(given, fd.address)
 		}
 	}

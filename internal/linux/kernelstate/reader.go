@@ -93,12 +93,12 @@ func (r *Reader) Close() error {
 }
 
 // withWalker lends f a walker that writes to a snapshot.
-func (r *Reader) withWalker(s *Snapshot, f func(*walker)) error {
+func (r *Reader) withWalker(s *Snapshot, options Options, f func(*walker)) error {
 	w, err := r.borrowWalker()
 	if err != nil {
 		return err
 	}
-	w.reset(s)
+	w.reset(s, options)
 	f(w)
 	w.out = nil
 	r.mu.Lock()
@@ -132,6 +132,9 @@ type Options struct {
 	// Given are descriptors that each host's runtime gives the process, such as its output. Of their files, and of any
 	// duplicate, only what the process can change with fcntl is compared.
 	Given []int
+	// Contained says that a runtime has made the process's namespaces. Which of them its parent shares is then not compared,
+	// since a runtime's helpers come and go.
+	Contained bool
 }
 
 // Take fills a snapshot, reusing its memory. pid is in the caller's PID namespace. A snapshot of a running process is
@@ -153,7 +156,7 @@ func (r *Reader) Take(pid int, s *Snapshot, options Options) error {
 	if len(threads) == 0 || len(areas) == 0 {
 		return ErrGone
 	}
-	if err := r.withWalker(s, func(w *walker) { r.plan.write(w, threads, areas, options) }); err != nil {
+	if err := r.withWalker(s, options, func(w *walker) { r.plan.write(w, threads, areas) }); err != nil {
 		return err
 	}
 	s.id, s.schema = rand.Uint64()|1, r.plan.schema
@@ -170,7 +173,7 @@ func (r *Reader) threadObstacles(tid int) ([]Difference, error) {
 		return nil, ErrGone
 	}
 	var s Snapshot
-	err = r.withWalker(&s, func(w *walker) {
+	err = r.withWalker(&s, Options{}, func(w *walker) {
 		w.leader = object{tasks[0], w.read(tasks[0], r.plan.thread.size)}
 		w.entry(Key{Class: Thread}, r.plan.thread, tasks[0])
 	})

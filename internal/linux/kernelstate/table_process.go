@@ -26,7 +26,11 @@ var parentTable = table{
 // parentNamespaces leads to those of the parent's first thread. Any of its threads may be the one that adopts a child.
 func parentNamespaces(s scope) link {
 	parent, leader, namespaces, each := s.member("real_parent"), s.member("group_leader"), s.member("nsproxy"), s.layout(parentTable.name)
-	return link{children: func(w *walker, o object) { w.child(each, w.value(w.value(parent.in(o.raw), leader), namespaces)) }}
+	return link{children: func(w *walker, o object) {
+		if !w.options.Contained {
+			w.child(each, w.value(w.value(parent.in(o.raw), leader), namespaces))
+		}
+	}}
 }
 
 const dumpableBits = 3

@@ -43,7 +43,7 @@ var reuseportTable = table{
 	name: "sock_reuseport",
 	rules: []rule{
 		derived("identity", "", "It shows which sockets share a port.", ownIdentity),
-		derived("program", "prog", "A program that picks the socket is compared by its instructions.", classicProgramAt("prog")),
+		derived("program", "prog", "A program that picks the socket is compared by its instructions.", classicProgramAt("prog", digest)),
 		ignored("max_socks", "The group grows when it must."),
 		ignored("reuseport_id", "It is the host's name for the group."),
 		ignored("synq_overflow_ts", statistics),
@@ -63,6 +63,6 @@ func chosenSize(member string, lockBit uint64) derivation {
 }
 
 func socketFilter(s scope) link {
-	filter, program, digest := s.member("sk_filter"), s.of("sk_filter").member("prog"), classicProgram(s)
-	return link{text: func(w *walker, o object) []byte { return digest(w, w.value(filter.in(o.raw), program)) }}
+	filter, program, summarize := s.member("sk_filter"), s.of("sk_filter").member("prog"), classicProgram(s, digest)
+	return link{text: func(w *walker, o object) []byte { return summarize(w, w.value(filter.in(o.raw), program)) }}
 }

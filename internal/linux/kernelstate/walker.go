@@ -21,9 +21,10 @@ type object struct {
 
 // A walker writes a snapshot's records, following links depth first.
 type walker struct {
-	memory *memory
-	out    *Snapshot
-	leader object // the process's first thread
+	memory  *memory
+	out     *Snapshot
+	options Options
+	leader  object // the process's first thread
 	// pidNamespace is the process's own, and pidLevel is how deeply that is nested.
 	pidNamespace, pidLevel uint64
 
@@ -55,8 +56,8 @@ func newWalker(m *memory) *walker {
 	}
 }
 
-func (w *walker) reset(out *Snapshot) {
-	w.out, w.key, w.epolls = out, Key{}, w.epolls[:0]
+func (w *walker) reset(out *Snapshot, options Options) {
+	w.out, w.options, w.key, w.epolls = out, options, Key{}, w.epolls[:0]
 	w.memory.release()
 	clear(w.identities)
 	clear(w.records)

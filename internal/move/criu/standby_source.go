@@ -58,6 +58,7 @@ func planDeparture(host standbyHost, tree Tree) (*standbyDeparture, error) {
 	}
 	d := &standbyDeparture{workload: workload}
 	d.options = standby.SourceOptions{Streams: workload.streams(), BeforeRepair: workload.hold}
+	_, d.options.Contained = host.(*Container)
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
 		return nil, err

@@ -21,6 +21,7 @@ type (
 	Identity      struct{ Program string }
 	SourceOptions struct {
 		Streams      [3]string
+		Contained    bool
 		BeforeRepair func() error
 	}
 	TargetOptions struct {

@@ -42,6 +42,8 @@ type SourceOptions struct {
 	// Streams has what /proc calls the standard input, output and error that the task was started with, such as "pipe:[7]".
 	// For each that it still has, the standby keeps its launcher's. One without a name is carried like any other file.
 	Streams [streamCount]string
+	// Contained says that the task is a container's. Any other must share the same namespaces with its parent at both ends.
+	Contained bool
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.

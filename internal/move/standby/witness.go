@@ -44,7 +44,7 @@ func (k *observerKind) send(s *Source) error {
 	if !s.frozen && k.rounds > firstRounds && time.Now().Before(k.last.nextAt) {
 		return nil
 	}
-	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams()}}
+	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams(), Contained: s.options.Contained}}
 	s.observation, k.last = o, o
 	go func(frozen bool) {
 		defer close(o.done)
@@ -108,7 +108,7 @@ type witnessKind struct {
 // A witnessMessage is empty in a round without an observation.
 type witnessMessage struct {
 	Snapshot []byte
-	Given    []int
+	Options  kernelstate.Options
 }
 
 func (k *witnessKind) send(s *Source) error {
@@ -123,7 +123,7 @@ func (k *witnessKind) send(s *Source) error {
 	if o.err != nil {
 		return o.err
 	}
-	m := witnessMessage{Snapshot: o.snapshot.Encode(nil, k.source), Given: o.options.Given}
+	m := witnessMessage{Snapshot: o.snapshot.Encode(nil, k.source), Options: o.options}
 	k.source = &o.snapshot
 	return s.put(m)
 }
@@ -136,7 +136,7 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	if k.source, err = kernelstate.Decode(m.Snapshot, k.source); err != nil {
 		return err
 	}
-	if err := t.engine.states.Take(t.pid, &k.own, kernelstate.Options{Given: m.Given}); err != nil {
+	if err := t.engine.states.Take(t.pid, &k.own, m.Options); err != nil {
 		return refuse("%v", err)
 	}
 	if t.frozen {
