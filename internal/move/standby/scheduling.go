@@ -15,6 +15,15 @@ type priorities struct {
 	Static   uint64 `kernel:"static_prio"`
 	RealTime uint64 `kernel:"rt_priority"`
 	Disk     uint64 `kernel:"io_context.ioprio"`
+	// Slice is the scheduler's own, unless the thread has chosen it. CRIU chooses one for every thread that it restores.
+	Slice    uint64 `kernel:"se.slice"`
+	HasSlice uint64 `kernel:"se.custom_slice|"`
+}
+
+// chosen leaves out what the scheduler has decided.
+func (p priorities) chosen() priorities {
+	p.Slice *= p.HasSlice
+	return p
 }
 
 // normalPriority is the kernel's static priority for a niceness of zero.
@@ -81,6 +90,12 @@ func (th *thread) schedule(tid int, from *thread) error {
 		priority := int32(wanted.RealTime)
 		if _, _, errno := unix.Syscall(unix.SYS_SCHED_SETSCHEDULER, uintptr(tid), uintptr(wanted.Policy), uintptr(unsafe.Pointer(&priority))); errno != 0 {
 			return refuse("thread %d cannot have its scheduling policy: %v", th.ID, errno)
+		}
+	}
+	if wanted.Slice != had.Slice {
+		attributes := unix.SchedAttr{Policy: uint32(wanted.Policy), Nice: int32(wanted.Static) - normalPriority, Priority: uint32(wanted.RealTime), Runtime: wanted.Slice}
+		if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil {
+			return refuse("thread %d cannot have its slice: %v", th.ID, err)
 		}
 	}
 	if th.Affinity == "" {

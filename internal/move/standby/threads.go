@@ -98,7 +98,7 @@ func (e *Engine) listThreads(pid int) ([]threadRecord, error) {
 }
 
 func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
-	t = thread{ID: r.ownID(), Settings: r.Settings, Fixed: r.Fixed, Priorities: r.Priorities, Affinity: r.Affinity.chosen(e.processors)}
+	t = thread{ID: r.ownID(), Settings: r.Settings, Fixed: r.Fixed, Priorities: r.Priorities.chosen(), Affinity: r.Affinity.chosen(e.processors)}
 	name := bytesOf(&t.Settings.Name)
 	clear(name[len(unix.ByteSliceToString(name)):])
 	if t.Settings.AltStackSize == 0 {

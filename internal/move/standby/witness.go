@@ -165,7 +165,7 @@ var mendedMembers = map[kernelstate.Class][]string{
 	},
 	kernelstate.Thread: {
 		"comm", "cred.", "real_cred.", "clear_child_tid", "robust_list", "rseq", "timer_slack_ns", "personality", "atomic_flags",
-		"static_prio", "normal_prio", "policy", "rt_priority", "ioprio",
+		"static_prio", "normal_prio", "policy", "rt_priority", "ioprio", "slice",
 	},
 }
 
