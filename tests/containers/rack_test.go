@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"perch.example/perch/client"
 	"perch.example/perch/harness/bench"
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/tests/internal/binary"
@@ -90,7 +91,7 @@ func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
 			eval "exec $((n+1))<log$n"; read listening <&$((n+1))
 		done
 		trap 'kill $workers; wait' EXIT
-		"$0" bench rack.yaml --report report.json --key key --workers 127.0.0.2:7399,127.0.0.3:7399,127.0.0.4:7399`,
+		"$0" bench rack.yaml --report report.json --engine criu --key key --workers 127.0.0.2:7399,127.0.0.3:7399,127.0.0.4:7399`,
 		"redis-server", "bridge", "setpriv")
 	var placed []string
 	for _, w := range r.Workers {
@@ -102,6 +103,11 @@ func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
 	c := r.Containers
 	if len(c.Moves) != 2 || c.Moves[0].To != "host-2" || c.Moves[1].To != "host-2" || r.Stall.N < 8 || r.Streams.Excused > 0 {
 		t.Errorf("the moves were %+v, the stalls %+v, and the streams %+v", c.Moves, r.Stall, r.Streams)
+	}
+	for _, m := range c.Moves {
+		if m.Engine != client.CRIU || m.NotStandby != "" {
+			t.Errorf("CRIU was asked for, and a move was %+v", m)
+		}
 	}
 	if c.SentBytes < 2*3<<20 || c.SourceWork.Execs == 0 || c.TargetWork.Execs == 0 || r.MoveCPU == nil || r.Floor.ClientLate.N == 0 {
 		t.Errorf("it measured %+v, %+v and %+v", c, r.MoveCPU, r.Floor)

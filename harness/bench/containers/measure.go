@@ -58,8 +58,9 @@ type MoveCost struct {
 	// These are the writes that were answered over those that were due, in the spans of Costs' delays.
 	RateCopying float64 `json:"rate_copying"`
 	RateAfter   float64 `json:"rate_after"`
-	// Engine is left empty, since the product does not yet say which carried a move.
-	Engine Engine `json:"engine,omitempty"`
+	// Engine and NotStandby are as in [client.MoveEnded].
+	Engine     client.Engine `json:"engine,omitempty"`
+	NotStandby string        `json:"not_standby,omitempty"`
 }
 
 // A span is a time on the traffic's clock.
@@ -197,7 +198,7 @@ func (r *run) timeMoves() *Costs {
 			costs.RateCopying, costs.RateAfter = min(costs.RateCopying, rateCopying), min(costs.RateAfter, rateAfter)
 			costs.Moves = append(costs.Moves, MoveCost{
 				c.Name, m.From, m.To, c.Memory, c.Disk, m.started.Seconds(), m.ended.Seconds(), worst.Due.Seconds(),
-				judge.Millis(worst.delay()), judge.Millis(c.frozen()), rateCopying, rateAfter, "",
+				judge.Millis(worst.delay()), judge.Millis(c.frozen()), rateCopying, rateAfter, m.Engine, m.NotStandby,
 			})
 		}
 	}
@@ -265,4 +266,5 @@ func (c *Costs) WriteSummary(w io.Writer) {
 		c.SourceWork.Execs, c.SourceWork.BPFLoads, c.TargetWork.Execs, c.TargetWork.BPFLoads)
 	fmt.Fprintf(w, "writes    lowest rate %.0f%% in a copy, %.0f%% after; p99 delay %.1f ms before, %.1f in a copy, %.1f after\n",
 		100*c.RateCopying, 100*c.RateAfter, c.DelayBefore.P99, c.DelayCopying.P99, c.DelayAfter.P99)
+	writeEngines(w, c.Moves)
 }

@@ -40,7 +40,7 @@ func (s *site) startNodes(ctx context.Context, roles []role) error {
 }
 
 func (s *site) startNode(m *machine, args ...string) error {
-	return m.Spawn("node.log", slices.Concat(s.Engine.prefix(), []string{"nice", "-n", fmt.Sprint(process.Nice)}, s.nodeCommand(m, args...))...)
+	return m.Spawn("node.log", slices.Concat(enginePrefix(s.Engine), []string{"nice", "-n", fmt.Sprint(process.Nice)}, s.nodeCommand(m, args...))...)
 }
 
 func (s *site) nodeCommand(m *machine, args ...string) []string {

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"perch.example/perch/client"
 	worker "perch.example/perch/harness/bench/machine"
 )
 
@@ -15,7 +16,7 @@ type Options struct {
 	// Perch is the binary that nodes run. The default is this one. Workers take the one of the same name from their pack.
 	Perch string
 	// Engine is the one that agents try first. The default is the product's.
-	Engine Engine
+	Engine client.Engine
 	// SourceCores gives so many to each host of the containers' rack. With 0, all nodes of a machine share all its cores.
 	SourceCores int
 	// Workers run the nodes, or else this machine does. The first Dedicated of them have only replicas and routers.

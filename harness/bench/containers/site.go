@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/client"
 	worker "perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/harness/scenario"
@@ -76,7 +77,7 @@ type setup struct {
 	// Cluster has the files of the cluster's directory.
 	Cluster     map[string][]byte
 	SourceCores int
-	Engine      Engine
+	Engine      client.Engine
 	// Release, unless empty, names the binary in a worker's pack that nodes run.
 	Release string
 }
@@ -153,7 +154,7 @@ func (s *site) accept(given setup) (err error) {
 	if given.Scenario == nil {
 		return errors.New("the run has no scenario")
 	}
-	if err := errors.Join(given.Scenario.CheckReceived(), given.Engine.Check()); err != nil {
+	if err := errors.Join(given.Scenario.CheckReceived(), checkEngine(given.Engine)); err != nil {
 		return err
 	}
 	if s.tunnel != 0 && (given.Site < 1 || given.Site >= len(given.Tunnels) || given.Tunnels[given.Site] != s.tunnel) {
