@@ -47,6 +47,13 @@ func dieIfAsked(event string) {
 // WantsLogs reports whether $PERCH_STAMPS_LOGS asks for other programs' detailed logs too, which slow them.
 func WantsLogs() bool { return file() != nil && os.Getenv("PERCH_STAMPS_LOGS") != "" }
 
+// Detail is At for one of many small steps, which are noted only with such logs.
+func Detail(event string) {
+	if WantsLogs() {
+		At(event)
+	}
+}
+
 // KeepLog copies such a log next to the stamps, under the time of its last line.
 func KeepLog(path string) {
 	if !WantsLogs() {

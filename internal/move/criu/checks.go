@@ -69,7 +69,7 @@ var checks = []check{
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
-	{at: running | dumping | standing, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
+	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
 	{at: running | dumping | standing, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
 	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name"},
 	{at: running | dumping | standing, trees: checkNoSharedFile, remedy: "close it in all but one"},
@@ -94,7 +94,7 @@ var checks = []check{
 		}
 		return checkOwnConnections()
 	}},
-	{at: dumping | standing, network: (*Pipeline).checkSettings},
+	{at: dumping, network: (*Pipeline).checkSettings},
 	{at: held, tree: checkWatchesBeforeDump},
 }
 

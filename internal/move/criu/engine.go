@@ -47,8 +47,10 @@ type standbyHost interface {
 	// standbySource returns a tree's part at the source, which has changed nothing yet. Its error says why CRIU must carry the tree.
 	standbySource(tree Tree) (standbySource, error)
 	standbyTarget(tree Tree) standbyTarget
-	// checkAlone fails if the task has been joined by processes that are not to move.
-	checkAlone(t mover.Task) error
+	// checkUnchanged fails if the task has other limits than at the move's start, or has been joined by other processes.
+	checkUnchanged(t mover.Task) error
+	// isPrivileged reports whether the task itself could change those, or its network.
+	isPrivileged() bool
 }
 
 // refusalNoteName names the note that says why a standby has failed to carry this copy. It ends with the copy, so a task

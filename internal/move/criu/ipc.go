@@ -35,6 +35,10 @@ func checkNoQueue() error {
 		return err
 	}
 	defer func() { _ = queues.Close() }()
+	return checkNoQueueIn(queues)
+}
+
+func checkNoQueueIn(queues *os.File) error {
 	names, err := queues.Readdirnames(0)
 	if len(names) > 0 {
 		return fmt.Errorf("the program has the POSIX message queue %q, which would be left behind", names[0])

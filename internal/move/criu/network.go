@@ -80,28 +80,30 @@ func checkLoopbackOpen() error {
 	return errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
 }
 
-// rulesStream is in the checkpoint of every live move.
+// rulesStream is in every live move: in its checkpoint, or with standbys perhaps at the end of its rounds.
 const rulesStream = carrierPrefix + "rules"
 
 func (p *Pipeline) sendRules(t mover.Task, out *sender) error {
-	var rules netrules.Rules
-	err := p.inNetwork(t, func() (err error) {
+	rules, err := p.readRules(t)
+	if err != nil {
+		return err
+	}
+	return writeRules(out, rules)
+}
+
+func (p *Pipeline) readRules(t mover.Task) (rules netrules.Rules, err error) {
+	err = p.inNetwork(t, func() (err error) {
 		rules, err = readRules(t.ID, !p.inside)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return out.stream(rulesStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(rules) })
+	return rules, err
 }
 
-func (p *Pipeline) receiveRules(from io.Reader) error {
-	text, err := io.ReadAll(from)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, &p.rules)
+func writeRules(out *sender, rules netrules.Rules) error {
+	return out.flushable(rulesStream, func(to *stream) error { return json.NewEncoder(eager{to}).Encode(rules) })
 }
+
+func (p *Pipeline) receiveRules(from io.Reader) error { return json.NewDecoder(from).Decode(&p.rules) }
 
 // applyRules follows the restore, so that the task's firewall does not meet CRIU's own packets.
 func (p *Pipeline) applyRules(t mover.Task) error {

@@ -67,6 +67,7 @@ type Pipeline struct {
 	engine     mover.Engine
 	departures departures // of each tree, at the source of a move by standbys
 	arrivals   arrivals   // and at its target
+	outskirts  outskirts
 
 	pages  []*pagePipes     // of each tree, at the source
 	memory []*departure     // likewise
@@ -150,7 +151,8 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 		return err
 	}
 	out = newSender(preface)
-	if err := copyInRounds(ctx, out, p.copiers()); err != nil {
+	atTurn := func() error { return p.sendOutskirtsAhead(t, out) }
+	if err := copyInRounds(ctx, out, p.copiers(), atTurn); err != nil {
 		return err
 	}
 	return out.close()
@@ -325,6 +327,12 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	for i, a := range p.arrivals {
 		streams[standbyStream(p.trees[i])] = a.receiveRounds
 	}
+	streams[rulesStream] = func(from io.Reader) error {
+		if err := p.receiveRules(from); err != nil {
+			return err
+		}
+		return p.applyRules(t)
+	}
 	return p.receive(head, streams)
 }
 
@@ -368,7 +376,9 @@ func (p *Pipeline) withMemory(streams readers) readers {
 // receive gives each arriving stream to its reader, or keeps it among its tree's images.
 func (p *Pipeline) receive(from io.Reader, streams readers) error {
 	in := sorter{carriers: streams, images: map[string]Images{}}
-	in.carriers[rulesStream] = p.receiveRules
+	if streams[rulesStream] == nil {
+		streams[rulesStream] = p.receiveRules
+	}
 	for _, tree := range p.trees {
 		in.images[imagePrefix(tree)] = p.images(tree)
 	}

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -34,7 +35,8 @@ type rounds struct {
 	finished context.Context // ends when the slow ones have too
 }
 
-func copyInRounds(ctx context.Context, out *sender, copiers []copier) error {
+// copyInRounds calls atTurn when the task is about to freeze. The rounds go on meanwhile.
+func copyInRounds(ctx context.Context, out *sender, copiers []copier, atTurn func() error) error {
 	jobs, ctx := errgroup.WithContext(ctx)
 	r := new(rounds)
 	var come, finish context.CancelFunc
@@ -53,16 +55,18 @@ func copyInRounds(ctx context.Context, out *sender, copiers []copier) error {
 			return out.flushable(c.stream, func(to *stream) error { return c.run(ctx, end, to, ready) })
 		})
 	}
+	var failure error
 	if r.unready.Wait(); ctx.Err() == nil {
 		select {
 		case <-mover.Turn(ctx):
+			failure = atTurn()
 		case <-ctx.Done():
 		}
 	}
 	come()
 	r.slow.Wait()
 	finish()
-	return jobs.Wait()
+	return cmp.Or(jobs.Wait(), failure)
 }
 
 // run copies until end does.

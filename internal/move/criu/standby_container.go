@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
@@ -108,11 +109,10 @@ func (l *leavingContainer) freeze() error {
 }
 
 func (l *leavingContainer) check(tree Tree) error {
-	return atOnce(
-		func() error { return l.checkOneTree(tree) },
-		stamped("source: limits checked", func() error { return l.checkLimitsUnchanged(l.root) }),
-		l.checkInput,
-	)
+	if err := l.checkOneTree(tree); err != nil {
+		return err
+	}
+	return l.checkInput()
 }
 
 // checkInput fails if the container has input that would be left behind. Under containerd that need not have ended, since
@@ -130,7 +130,19 @@ func (l *leavingContainer) checkInput() error {
 
 func (l *leavingContainer) close() { l.surroundings.close() }
 
-func (c *Container) checkAlone(t mover.Task) error { return checkNoStranger(t, c.found) }
+func (c *Container) checkUnchanged(t mover.Task) error {
+	return atOnce(
+		func() error { return checkNoStranger(t, c.found) },
+		func() error { return c.each(func(m *member) error { return m.checkLimitsUnchanged(m.root) }) },
+	)
+}
+
+func (c *Container) isPrivileged() bool {
+	return slices.ContainsFunc(c.members, func(m *member) bool {
+		has := m.Config.Process.Capabilities
+		return has == nil || slices.Contains(has.Bounding, "CAP_NET_ADMIN") || slices.Contains(has.Bounding, "CAP_SYS_ADMIN")
+	})
+}
 
 // An arrivingContainer implements standbyTarget.
 type arrivingContainer struct {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"math/bits"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -148,25 +150,25 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 		tree := p.trees[i]
 		own.Go(stamped("source: last round sent", func() error { return d.sendLastRound(tree, out) }))
 		own.Go(stamped("source: surroundings sent", func() error { return d.sendSurroundings(tree, out) }))
-		own.Go(stamped("source: held", func() error {
+		own.Go(stamped("source: alone", func() error {
 			if err := d.workload.hold(); err != nil {
 				return err
 			}
+			stamp.At("source: held")
 			return d.workload.check(tree)
 		}))
 	}
 	own.Go(stamped("source: loopback checked", func() error { return p.inNetwork(t, checkNoLoop) }))
 	shared.Go(stamped("source: carried", sendRest))
-	shared.Go(stamped("source: rules sent", func() error { return p.sendRules(t, out) }))
+	shared.Go(func() error { return p.sendOutskirts(t, out) })
 	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))
-	shared.Go(stamped("source: alone", func() error { return p.workload.(standbyHost).checkAlone(t) }))
 	refusal := own.Wait()
 	return cmp.Or(shared.Wait(), mover.Fallback(refusal))
 }
 
 func stamped(event string, job func() error) func() error {
 	return func() error {
-		defer stamp.At(event)
+		defer stamp.Detail(event)
 		return job()
 	}
 }
@@ -208,6 +210,7 @@ func (d *standbyDeparture) stop(tree *Tree) error {
 func (d *standbyDeparture) sendLastRound(tree Tree, out *sender) error {
 	return out.flushable(standbyStream(tree), func(to *stream) error {
 		d.out.Writer = eager{to}
+		defer func() { stamp.Detail(fmt.Sprintf("source: last round of under %d KiB", 1<<bits.Len64(to.to.sent>>10))) }()
 		return d.source.Freeze()
 	})
 }

@@ -169,7 +169,7 @@ func (all arrivals) awaitAll(streams readers) (giveUp func(error)) {
 		streams[name] = func(from io.Reader) error {
 			err := read(from)
 			end(name, err)
-			stamp.At("target: applied " + name)
+			stamp.Detail("target: applied " + name)
 			return err
 		}
 	}

@@ -21,17 +21,32 @@ import (
 
 // surroundings are the contents of a container's namespaces, but for its network's. A standby's are made by runc from the
 // container's configuration, so they are given what the container has changed, or must be equal already.
+// The freeze's have only what has changed since the first.
 type surroundings struct {
 	// Fixed has what nothing carries: the mounts, and the settings of IPC.
-	Fixed            []string
-	HostName, Domain string
-	// Tmpfs has the files of each by its mount point. In the freeze it has only those that have changed.
+	Fixed []string
+	Names *hostNames
+	// Tmpfs has the files of each, by its mount point.
 	Tmpfs     map[string]node
 	Databases databases
 }
 
-func (s *surroundings) write(to io.Writer) error  { return gob.NewEncoder(to).Encode(s) }
-func (s *surroundings) read(from io.Reader) error { return gob.NewDecoder(from).Decode(s) }
+// write writes nothing for the usual freeze, in which nothing has changed.
+func (s *surroundings) write(to io.Writer) error {
+	if reflect.ValueOf(*s).IsZero() {
+		return nil
+	}
+	return gob.NewEncoder(to).Encode(s)
+}
+
+func (s *surroundings) read(from io.Reader) error {
+	if err := gob.NewDecoder(from).Decode(s); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+type hostNames struct{ Host, Domain string }
 
 // A surroundingsReader keeps one container's open, so that the freeze need only look for changes.
 type surroundingsReader struct {
@@ -39,10 +54,12 @@ type surroundingsReader struct {
 	// own has the flags of the namespaces that are not the machine's.
 	own    int
 	mounts *os.File
+	queues *os.File // their directory, unless the machine's
 	fixed  []string
-	// tops has a copy of each tmpfs that shows what other mounts hide, and last what read has found in it.
+	// tops has a copy of each tmpfs that shows what other mounts hide.
 	tops map[string]*os.File
-	last map[string]node
+	// last is all that the last read has found.
+	last surroundings
 }
 
 // openSurroundings takes the container's first process, and the mount points of the machine's paths.
@@ -79,7 +96,7 @@ func openSurroundings(pid int, binds []string) (_ *surroundingsReader, err error
 	}
 	slices.Sort(r.fixed)
 	_, err = r.read() // which fails for what cannot be carried
-	r.last = nil
+	r.last = surroundings{}
 	return r, err
 }
 
@@ -110,7 +127,11 @@ func (r *surroundingsReader) noteIPC() error {
 		}
 		r.fixed = append(r.fixed, fmt.Sprintf("the setting %s=%s", name, bytes.TrimSpace(value)))
 	}
-	return nil
+	var err error
+	if r.queues, err = openQueues(); errors.Is(err, unix.ENODEV) { // likewise
+		return nil
+	}
+	return err
 }
 
 // kernelsViews are the types of file system that show the kernel's state, and keep none of their own. POSIX queues are refused.
@@ -152,47 +173,74 @@ func (r *surroundingsReader) openTop(m *mountinfo.Info) error {
 	return err
 }
 
-// read leaves out each tmpfs that is as it was at the last call.
-func (r *surroundingsReader) read() (s surroundings, err error) {
+// read returns what has changed since the last call.
+func (r *surroundingsReader) read() (changed surroundings, err error) {
 	events, err := poll(int(r.mounts.Fd()), unix.POLLPRI)
 	if err != nil {
-		return s, err
+		return changed, err
 	}
 	if events&unix.POLLPRI != 0 {
-		return s, errors.New("the container's mounts changed during the move")
+		return changed, errors.New("the container's mounts changed during the move")
 	}
-	s.Fixed, s.Tmpfs = r.fixed, map[string]node{}
-	now := map[string]node{}
-	err = r.inside(0, func() error {
-		if r.own&unix.CLONE_NEWIPC != 0 {
-			if err := checkNoSystemV(); err != nil {
-				return err
-			}
-		}
-		var names unix.Utsname
-		if err := unix.Uname(&names); err != nil {
-			return os.NewSyscallError("uname", err)
-		}
-		s.HostName, s.Domain = unix.ByteSliceToString(names.Nodename[:]), unix.ByteSliceToString(names.Domainname[:])
-		for point, top := range r.tops {
-			root, err := readNode(int(top.Fd()), ".", new(int64(smallTmpfs)))
-			if err != nil {
-				return fmt.Errorf("its tmpfs %s is large or unusual: %w", point, err)
-			}
-			now[point] = root
-			if !reflect.DeepEqual(root, r.last[point]) {
-				s.Tmpfs[point] = root
-			}
-		}
-		return nil
-	})
+	now := surroundings{Fixed: r.fixed, Tmpfs: map[string]node{}}
+	if err := r.inside(0, func() error { return r.readInside(&now) }); err != nil {
+		return changed, err
+	}
+	before := r.last
 	r.last = now
-	return s, err
+	if before.Names == nil {
+		return now, nil
+	}
+	if *now.Names != *before.Names {
+		changed.Names = now.Names
+	}
+	for point, root := range now.Tmpfs {
+		if reflect.DeepEqual(root, before.Tmpfs[point]) {
+			continue
+		}
+		if changed.Tmpfs == nil {
+			changed.Tmpfs = map[string]node{}
+		}
+		changed.Tmpfs[point] = root
+	}
+	return changed, nil
+}
+
+func (r *surroundingsReader) readInside(s *surroundings) error {
+	if err := r.checkNoIPC(); err != nil {
+		return err
+	}
+	var names unix.Utsname
+	if err := unix.Uname(&names); err != nil {
+		return os.NewSyscallError("uname", err)
+	}
+	s.Names = &hostNames{unix.ByteSliceToString(names.Nodename[:]), unix.ByteSliceToString(names.Domainname[:])}
+	for point, top := range r.tops {
+		root, err := readNode(int(top.Fd()), ".", new(int64(smallTmpfs)))
+		if err != nil {
+			return fmt.Errorf("its tmpfs %s is large or unusual: %w", point, err)
+		}
+		s.Tmpfs[point] = root
+	}
+	return nil
+}
+
+func (r *surroundingsReader) checkNoIPC() error {
+	if r.own&unix.CLONE_NEWIPC == 0 {
+		return nil
+	}
+	if err := checkNoSystemV(); err != nil || r.queues == nil {
+		return err
+	}
+	if _, err := r.queues.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return checkNoQueueIn(r.queues)
 }
 
 func (r *surroundingsReader) close() {
 	r.process.close()
-	_ = r.mounts.Close()
+	_, _ = r.mounts.Close(), r.queues.Close()
 	for _, top := range r.tops {
 		_ = top.Close()
 	}
@@ -218,10 +266,10 @@ func newSurroundingsWriter(pid int, binds []string) (*surroundingsWriter, error)
 }
 
 func (w *surroundingsWriter) write(wanted surroundings) error {
-	if !slices.Equal(w.has.Fixed, wanted.Fixed) {
+	if wanted.Fixed != nil && !slices.Equal(w.has.Fixed, wanted.Fixed) {
 		return fmt.Errorf("the container has %s, and its standby has %s", firstLacking(wanted.Fixed, w.has.Fixed), firstLacking(w.has.Fixed, wanted.Fixed))
 	}
-	if err := w.rename(wanted); err != nil {
+	if err := w.rename(wanted.Names); err != nil {
 		return err
 	}
 	for point, root := range wanted.Tmpfs {
@@ -254,13 +302,13 @@ func isReadOnly(top *os.File) bool {
 }
 
 // rename leaves alone a standby that has its machine's names.
-func (w *surroundingsWriter) rename(wanted surroundings) error {
-	if w.own&unix.CLONE_NEWUTS == 0 || w.has.HostName == wanted.HostName && w.has.Domain == wanted.Domain {
+func (w *surroundingsWriter) rename(wanted *hostNames) error {
+	if wanted == nil || *wanted == *w.has.Names || w.own&unix.CLONE_NEWUTS == 0 {
 		return nil
 	}
-	w.has.HostName, w.has.Domain = wanted.HostName, wanted.Domain
+	w.has.Names = wanted
 	return w.inside(0, func() error {
-		return errors.Join(unix.Sethostname([]byte(wanted.HostName)), unix.Setdomainname([]byte(wanted.Domain)))
+		return errors.Join(unix.Sethostname([]byte(wanted.Host)), unix.Setdomainname([]byte(wanted.Domain)))
 	})
 }
 

@@ -5,6 +5,8 @@ package standby
 import (
 	"errors"
 	"fmt"
+
+	"perch.example/perch/internal/base/stamp"
 )
 
 // A kind is a kind of state. A move has one value of each at either end, which remembers the earlier rounds.
@@ -44,14 +46,24 @@ func newKinds() []namedKind {
 	}
 }
 
-// eachKind runs one end's half of a round.
-func eachKind(kinds []namedKind, f func(kind) error) error {
+// eachKind runs one end's half of a round. end names that for the time line of a freeze, and is otherwise empty.
+func eachKind(kinds []namedKind, end string, f func(kind) error) error {
 	for _, k := range kinds {
 		if err := f(k.kind); err != nil {
 			return inKind(k.name, err)
 		}
+		if end != "" {
+			stamp.Detail(end + ": " + k.name)
+		}
 	}
 	return nil
+}
+
+func ifFrozen(frozen bool, end string) string {
+	if frozen {
+		return end
+	}
+	return ""
 }
 
 // inKind says in which kind an error arose.

@@ -170,7 +170,7 @@ func (s *Source) round() (uint64, error) {
 	if err := s.put(roundHeader{s.frozen}); err != nil {
 		return 0, err
 	}
-	if err := eachKind(s.kinds, func(k kind) error { return k.send(s) }); err != nil {
+	if err := eachKind(s.kinds, ifFrozen(s.frozen, "sent"), func(k kind) error { return k.send(s) }); err != nil {
 		return 0, err
 	}
 	return s.pageBytes, s.stream.Flush()

@@ -128,7 +128,7 @@ func (t *Standby) build() error {
 			return fmt.Errorf("read a round: %w", err)
 		}
 		t.frozen = header.Frozen
-		if err := eachKind(kinds, func(k kind) error { return k.receive(t) }); err != nil {
+		if err := eachKind(kinds, ifFrozen(t.frozen, "given"), func(k kind) error { return k.receive(t) }); err != nil {
 			return err
 		}
 	}
