@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
@@ -79,14 +80,10 @@ func inOwnIPC(pid int, f func() error) error {
 	if err := errors.Join(err, ourErr); err != nil || os.SameFile(theirs, ours) {
 		return err
 	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends
+	return spare.Thread(func() error {
 		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
-			result <- os.NewSyscallError("setns", err)
-			return
+			return os.NewSyscallError("setns", err)
 		}
-		result <- f()
-	}()
-	return <-result
+		return f()
+	})
 }

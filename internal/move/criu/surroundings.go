@@ -74,7 +74,7 @@ func openSurroundings(pid int, binds []string) (_ *surroundingsReader, err error
 		return nil, err
 	}
 	for name, flag := range map[string]int{"ns/uts": unix.CLONE_NEWUTS, "ns/ipc": unix.CLONE_NEWIPC} {
-		if !sameFile(procPath(pid, name), procPath(os.Getpid(), name)) {
+		if !sameFile(procPath(pid, name), "/proc/thread-self/"+name) {
 			r.own |= flag
 		}
 	}
