@@ -93,9 +93,12 @@ func (th *thread) schedule(tid int, from *thread) error {
 		}
 	}
 	if wanted.Slice != had.Slice {
-		attributes := unix.SchedAttr{Policy: uint32(wanted.Policy), Nice: int32(wanted.Static) - normalPriority, Priority: uint32(wanted.RealTime), Runtime: wanted.Slice}
-		if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil {
-			return refuse("thread %d cannot have its slice: %v", th.ID, err)
+		// The kernel ignores the slice that the thread has already, even if that is the scheduler's own. So another comes first.
+		for _, slice := range []uint64{wanted.Slice / 2, wanted.Slice} {
+			attributes := unix.SchedAttr{Policy: uint32(wanted.Policy), Nice: int32(wanted.Static) - normalPriority, Priority: uint32(wanted.RealTime), Runtime: slice}
+			if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil {
+				return refuse("thread %d cannot have its slice: %v", th.ID, err)
+			}
 		}
 	}
 	if th.Affinity == "" {
