@@ -31,6 +31,8 @@ type bundle struct {
 	// Stdio is runc's note of what its input and output were at its start.
 	Stdio []string     `json:"stdio,omitempty"`
 	Tmpfs []largeTmpfs `json:"tmpfs,omitempty"`
+	// NoKeyring says that a container which a standby carries has no session keyring of its own, as after a move by CRIU.
+	NoKeyring bool `json:"noKeyring,omitempty"`
 }
 
 // A member is one of a task's containers. This file has its life at the source.

@@ -90,6 +90,11 @@ func (l *leavingContainer) streams() (names [3]string) {
 func (l *leavingContainer) begin() error {
 	l.dismiss()
 	l.byStandby = true
+	threads, err := hiddenThreads(l.root)
+	if err != nil {
+		return err
+	}
+	l.NoKeyring = threads[l.root].Session == threads[l.root].ParentSession
 	if l.record == nil {
 		return nil
 	}
@@ -180,7 +185,11 @@ func (a *arrivingContainer) create(id standby.Identity) error {
 	if err := runc.WriteConfig(a.home, &config); err != nil {
 		return err
 	}
-	err = a.container.start(a.member, wrapper.Order{Args: []string{"create"}, Env: os.Environ(), Clocks: clocks})
+	order := wrapper.Order{Args: []string{"create"}, Env: os.Environ(), Clocks: clocks}
+	if a.NoKeyring {
+		order.Args = append(order.Args, "--no-new-keyring")
+	}
+	err = a.container.start(a.member, order)
 	if err := errors.Join(err, a.writeBundle()); err != nil { // which its next move reads
 		return err
 	}
