@@ -1,6 +1,7 @@
 package peek
 
 import (
+	"errors"
 	"io"
 	"os"
 	"unsafe"
@@ -42,9 +43,24 @@ func iterate[T any](iterator *ebpf.Program, only [4]uint32) ([]T, error) {
 		return nil, err
 	}
 	defer func() { _ = records.Close() }()
-	text, err := io.ReadAll(records)
+	return readRecords[T](records)
+}
+
+// readRecords reads straight into its result, which may be megabytes. The kernel gives at most 32 KiB at a time.
+func readRecords[T any](from io.Reader) ([]T, error) {
 	size := int(unsafe.Sizeof(*new(T)))
-	all := make([]T, len(text)/size)
-	copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), len(all)*size), text)
-	return all, err
+	all := make([]T, 1+4096/size)
+	for filled := 0; ; {
+		if filled == len(all)*size {
+			all = append(all, make([]T, 3*len(all))...)
+		}
+		n, err := from.Read(unsafe.Slice((*byte)(unsafe.Pointer(&all[0])), len(all)*size)[filled:])
+		filled += n
+		if errors.Is(err, io.EOF) {
+			return all[:filled/size], nil
+		}
+		if err != nil {
+			return all[:filled/size], err
+		}
+	}
 }

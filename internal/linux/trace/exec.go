@@ -3,7 +3,6 @@ package trace
 import (
 	"errors"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,7 +34,6 @@ func AttachForExec(pid int) (Thread, error) {
 // AwaitExec passes signals on until such a thread has stopped before its new program's first instruction. It leaves that
 // stop for Wait.
 func (t Thread) AwaitExec() error {
-	const statusAt = 24 // si_status, which unix.Siginfo does not name
 	for {
 		var info unix.Siginfo
 		err := unix.Waitid(unix.P_PID, int(t), &info, unix.WSTOPPED|unix.WNOWAIT|unix.WALL, nil)
@@ -45,7 +43,7 @@ func (t Thread) AwaitExec() error {
 		if err != nil {
 			return os.NewSyscallError("waitid", err)
 		}
-		if status := *(*int32)(unsafe.Add(unsafe.Pointer(&info), statusAt)); unix.Signal(status) == unix.SIGTRAP {
+		if unix.Signal(statusIn(&info)) == unix.SIGTRAP {
 			return nil
 		}
 		stop, err := t.Wait()

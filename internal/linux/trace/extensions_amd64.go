@@ -33,9 +33,10 @@ const TileData = 1 << tiles
 
 // TouchTiles has a stopped thread use AMX's tiles and release them, after which Linux keeps room for them in its signal
 // frames. Its process must have the permission. A processor without AMX kills it, so this is not for a task's only copy.
-func TouchTiles(tid int) error { return run(tid, tileCode()) }
+func TouchTiles(tid int) error { return run(tid, TileCode()) }
 
-func tileCode() code {
+// TileCode returns the instructions that TouchTiles runs.
+func TileCode() []byte {
 	// The first palette, with one tile of one row of four bytes.
 	shape := [64]byte{0: 1, 16: 4, 48: 1}
 	c := code{

@@ -27,7 +27,7 @@ func stoppedSleeper(t testing.TB) (pid int) {
 // AMX's instructions are swapped for others of their lengths, so this runs on every processor. The first loads what
 // ldtilecfg would.
 func TestTheCodeThatTouchesTilesFindsItsShapeAndLeadsBack(t *testing.T) {
-	pid, c := stoppedSleeper(t), tileCode()
+	pid, c := stoppedSleeper(t), code(TileCode())
 	before := must(SaveThreads([]int{pid}))[0]
 	copy(c, []byte{0xf3, 0x44, 0x0f, 0x6f, 0x3d}) // movdqu xmm15, [rip+...]
 	for i := 9; i < 19; i++ {
@@ -57,8 +57,8 @@ func TestTheCodeThatTouchesTilesIsWhatAnAssemblerMakes(t *testing.T) {
 	if as.Stderr = object; as.Run() != nil {
 		t.Skip("that needs an assembler that knows AMX: ", object)
 	}
-	if !bytes.Contains(must(os.ReadFile(as.Args[2])), tileCode()) {
-		t.Errorf("the assembler made other code than %x", tileCode())
+	if !bytes.Contains(must(os.ReadFile(as.Args[2])), code(TileCode())) {
+		t.Errorf("the assembler made other code than %x", code(TileCode()))
 	}
 }
 

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"errors"
 	"os"
 	"unsafe"
 
@@ -12,28 +11,26 @@ import (
 // a caller that is killed does no harm.
 type Frozen struct{ threads group }
 
+// Code is the instructions from Start up to End.
+type Code struct{ Start, End uint64 }
+
+// isRunBy is false for a thread that is in a system call there.
+func (c Code) isRunBy(regs *unix.PtraceRegs) bool {
+	return regs.Rip >= c.Start && regs.Rip < c.End && int64(regs.Orig_rax) < 0
+}
+
 // Freeze stops a running process. The caller must be locked to its thread, and end that thread after [Frozen.Thaw] or a
 // failure, since only that frees a thread which was slow to stop.
-func Freeze(pid int) (*Frozen, error) {
+//
+// No thread stops in the midst of clockCode, which is the vDSO. There it may hold a reading of this host's clock, to which
+// its copy would add the next host's offset.
+func Freeze(pid int, clockCode Code) (*Frozen, error) {
 	f := new(Frozen)
-	if err := f.threads.stopRepeating(pid); err != nil {
+	if err := f.threads.stop(pid, clockCode); err != nil {
 		f.Thaw()
 		return nil, err
 	}
 	return f, nil
-}
-
-// stopRepeating is stop, and has each wait that it has cut short begin anew.
-func (g *group) stopRepeating(pid int) error {
-	if err := g.stop(pid); err != nil {
-		return err
-	}
-	for _, t := range *g {
-		if err := t.repeatInterrupted(Call.failsAtStop); err != nil && !isEnding(int(t)) {
-			return err
-		}
-	}
-	return nil
 }
 
 // Thaw lets the threads run.
@@ -44,34 +41,26 @@ func (f *Frozen) Thaw() {
 	f.threads = nil
 }
 
-// Context returns what a stopped thread would go on with, and changes nothing. A restartable sequence is aborted in the
-// result. Its Vectors are all that the kernel gives, in room, which must be large enough for any processor's.
-func (t Thread) Context(room []byte) (Context, error) {
+// Resumable returns the registers with which a copy of a stopped thread should go on. A restartable sequence is aborted
+// in them, and a timed wait that the thread was about to carry on is shown as interrupted.
+func (t Thread) Resumable() (unix.PtraceRegs, error) {
 	d := detour{Caller: Caller{thread: t}}
-	if err := inOrder(
-		func() error { return t.registers(unix.PTRACE_GETREGS, &d.regs) },
-		func() error { return ptraceWith(t, unix.PTRACE_GETSIGMASK, &d.mask) },
-		d.leaveCriticalSection,
-		d.returnToWait,
-	); err != nil {
-		return Context{}, err
-	}
-	if d.regs.Cs != longMode {
-		return Context{}, ErrUnfit
-	}
-	size, err := t.vectors(unix.PTRACE_GETREGSET, room)
-	return Context{int(t), d.regs, d.mask, room[:size], size}, err
+	err := inOrder(func() error { return t.registers(unix.PTRACE_GETREGS, &d.regs) }, d.leaveCriticalSection, d.returnToWait)
+	return d.regs, err
 }
 
-// SetContext gives a stopped thread a context, whose Vectors must be whole.
-func (t Thread) SetContext(c *Context) error {
-	if err := t.registers(unix.PTRACE_SETREGS, &c.Regs); err != nil {
-		return err
-	}
-	if _, err := t.vectors(unix.PTRACE_SETREGSET, c.Vectors); err != nil {
-		return err
-	}
-	return t.SetMask(c.Mask)
+// SetRegisters gives a stopped thread its general ones.
+func (t Thread) SetRegisters(regs *unix.PtraceRegs) error {
+	return t.registers(unix.PTRACE_SETREGS, regs)
+}
+
+// Vectors fills room with a stopped thread's further registers, in XSAVE's standard form, and returns their size.
+func (t Thread) Vectors(room []byte) (int, error) { return t.vectors(unix.PTRACE_GETREGSET, room) }
+
+// SetVectors takes all that Vectors would give.
+func (t Thread) SetVectors(all []byte) error {
+	_, err := t.vectors(unix.PTRACE_SETREGSET, all)
+	return err
 }
 
 // SetMask says which signals a stopped thread blocks.
@@ -103,18 +92,4 @@ func (t Thread) Queued(shared bool) (all []SignalInfo, err error) {
 		}
 		all = append(all, info)
 	}
-}
-
-// NeedsRestartBlock reports whether the thread's call goes on from data that only its kernel has.
-func (c *Context) NeedsRestartBlock() bool {
-	return int64(c.Regs.Orig_rax) >= 0 && -c.Regs.Rax == restartBlock
-}
-
-// RepeatAs has such a thread make a call again from its start, unless a handler runs first.
-func (c *Context) RepeatAs(number uint64) error {
-	if number == unix.SYS_RESTART_SYSCALL {
-		return errors.New("restart_syscall cannot be repeated")
-	}
-	c.Regs.Orig_rax, c.Regs.Rax = number, ^uint64(restartUnlessHandled-1)
-	return nil
 }

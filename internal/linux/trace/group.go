@@ -2,6 +2,7 @@ package trace
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,15 +11,22 @@ import (
 // A group is threads of running processes, which one thread traces.
 type group []Thread
 
-// seize adds a thread. The kernel keeps it waiting while that one's process is in an exec, and the exec waits until the threads
-// that it has killed are collected. So another thread collects those of the group meanwhile.
-func (g *group) seize(tid int, options uintptr) error {
+// seize adds threads, and returns the failure for each that it could not. The kernel keeps it waiting while a thread's
+// process is in an exec, and the exec waits until the threads that it has killed are collected. So another thread collects
+// those of the group meanwhile.
+func (g *group) seize(tids []int, options uintptr) (failures map[int]error) {
 	const every = time.Millisecond
-	earlier, seized := slices.Clip(*g), make(chan struct{})
+	*g = slices.Grow(*g, len(tids))
+	room, seized := (*g)[:cap(*g)], make(chan struct{})
+	var count, last atomic.Int64
+	count.Store(int64(len(*g)))
+	last.Store(-1)
 	collector := time.AfterFunc(every, func() {
 		for {
-			for _, t := range earlier {
-				t.collect()
+			if now := count.Load(); last.Swap(now) == now { // It has made no progress.
+				for _, t := range room[:now] {
+					t.collect()
+				}
 			}
 			select {
 			case <-seized:
@@ -27,14 +35,21 @@ func (g *group) seize(tid int, options uintptr) error {
 			}
 		}
 	})
-	t, err := seize(tid, options)
+	failures = map[int]error{}
+	for _, tid := range tids {
+		t, err := seize(tid, options)
+		if t != 0 {
+			*g = append(*g, t)
+			count.Add(1)
+		}
+		if err != nil {
+			failures[tid] = err
+		}
+	}
 	if !collector.Stop() {
 		seized <- struct{}{}
 	}
-	if t != 0 {
-		*g = append(*g, t)
-	}
-	return err
+	return failures
 }
 
 // collect takes the end of a thread that has ended. That of a process's first is left for its parent, and holds up no exec.

@@ -19,17 +19,7 @@ import (
 
 // OpenIn has a running process make a call that opens a file, and takes that file from it. The process runs on unharmed
 // even if the caller is killed meanwhile: the code that it is given closes the file, and leads back to where it was.
-func OpenIn(pid int, number, arg uint64) (*os.File, error) {
-	return openIn(pid, NewCall(number, arg), (*group).stop)
-}
-
-// OpenInRepeating is OpenIn after which no wait fails with EINTR. One with a timeout begins anew instead.
-func OpenInRepeating(pid int, number, arg uint64) (*os.File, error) {
-	return openIn(pid, NewCall(number, arg), (*group).stopRepeating)
-}
-
-func openIn(pid int, call Call, stop func(*group, int) error) (file *os.File, err error) {
-	number, arg := call.Number, call.Args[0]
+func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("pidfd_open", err)
@@ -44,7 +34,7 @@ func openIn(pid int, call Call, stop func(*group, int) error) (file *os.File, er
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if err := stop(&all, pid); err != nil { // or another thread might fork while the file is open
+		if err := all.stop(pid, Code{}); err != nil { // or another thread might fork while the file is open
 			return err
 		}
 		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}
@@ -75,34 +65,60 @@ func openIn(pid int, call Call, stop func(*group, int) error) (file *os.File, er
 const stopPatience = 250 * time.Millisecond
 
 // stop stops all of a process's threads. The first goes first, since an exec of its own could bring others unseen.
-func (g *group) stop(pid int) error {
+func (g *group) stop(pid int, outside Code) error {
 	deadline := time.Now().Add(stopPatience)
-	if err := g.seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
-		return err
-	} else if err := Thread(pid).settle(deadline); err != nil {
+	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
 		return err
 	}
-	for seen, stopped := map[int]bool{pid: true}, 0; stopped < len(*g); {
-		stopped = len(*g)
-		entries, err := os.ReadDir(procPath(pid, "task"))
-		if err != nil {
+	if err := Thread(pid).settle(deadline, outside); err != nil {
+		return err
+	}
+	seen, stopped := map[int]bool{pid: true}, 1
+	for !hasThreads(pid, stopped) {
+		fresh, err := unseenThreads(pid, seen)
+		if err != nil || len(fresh) == 0 {
 			return err
 		}
-		for _, e := range entries {
-			if tid, _ := strconv.Atoi(e.Name()); !seen[tid] {
-				seen[tid] = true
-				if err := g.seize(tid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil && !isEnding(tid) {
-					return err
-				}
+		settled := len(*g)
+		for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
+			if !isEnding(tid) {
+				return err
 			}
 		}
-		for _, t := range (*g)[stopped:] {
-			if err := t.settle(deadline); err != nil && !isEnding(int(t)) {
+		for _, t := range (*g)[settled:] {
+			err := t.settle(deadline, outside)
+			if err == nil {
+				stopped++
+			} else if !isEnding(int(t)) {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// hasThreads reports whether a process has just so many, which is much cheaper to ask than their list.
+func hasThreads(pid, count int) bool {
+	const otherLinks = 2
+	var status unix.Stat_t
+	return unix.Stat(procPath(pid, "task"), &status) == nil && int(status.Nlink)-otherLinks == count
+}
+
+// unseenThreads lists a process's, and adds them to seen.
+func unseenThreads(pid int, seen map[int]bool) (fresh []int, _ error) {
+	dir, err := os.Open(procPath(pid, "task"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }()
+	names, err := dir.Readdirnames(0)
+	for _, name := range names {
+		if tid, _ := strconv.Atoi(name); !seen[tid] {
+			seen[tid] = true
+			fresh = append(fresh, tid)
+		}
+	}
+	return fresh, err
 }
 
 // isEnding reports whether a thread has let go of its program, or has gone.
@@ -111,18 +127,43 @@ func isEnding(tid int) bool {
 	return err != nil
 }
 
-// settle waits for a stop that holds no signal back.
-func (t Thread) settle(deadline time.Time) error {
+// settle waits for a stop that holds no signal back, and that is outside some code.
+func (t Thread) settle(deadline time.Time, outside Code) error {
 	for {
 		stop, err := t.waitUntil(deadline)
 		if err != nil {
 			return err
-		} else if stop.Signal() == 0 {
-			return t.repeatInterrupted(Call.IsEndless)
-		} else if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
+		}
+		if stop.Signal() != 0 {
+			if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
+				return err
+			}
+			continue
+		}
+		var regs unix.PtraceRegs
+		if err := t.registers(unix.PTRACE_GETREGS, &regs); err != nil {
+			return err
+		}
+		if !outside.isRunBy(&regs) {
+			return t.repeatIn(&regs, Call.IsEndless)
+		}
+		if time.Now().After(deadline) {
+			return errors.New("a thread stays in the vDSO")
+		}
+		if err := t.runBriefly(); err != nil {
 			return err
 		}
 	}
+}
+
+// runBriefly lets a thread go on, and asks for another stop. Single steps would be quicker, but a tracer that died after
+// one would leave its SIGTRAP to kill the process.
+func (t Thread) runBriefly() error {
+	if err := t.ptrace(unix.PTRACE_CONT, 0); err != nil {
+		return err
+	}
+	_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
+	return t.Interrupt()
 }
 
 // A detour is a thread that is about to run code of ours, and all that it had before.

@@ -64,11 +64,19 @@ func (c Context) WaitsEndlessly() bool { return callIn(&c.Regs).IsEndless() }
 // repeatInterrupted keeps some calls from failing because their thread was stopped.
 func (t Thread) repeatInterrupted(repeats func(Call) bool) error {
 	var regs unix.PtraceRegs
-	if err := unix.PtraceGetRegs(int(t), &regs); err != nil || -regs.Rax != uint64(unix.EINTR) || !repeats(callIn(&regs)) {
+	if err := t.registers(unix.PTRACE_GETREGS, &regs); err != nil {
 		return err
 	}
+	return t.repeatIn(&regs, repeats)
+}
+
+// repeatIn is repeatInterrupted for a thread whose registers have been read.
+func (t Thread) repeatIn(regs *unix.PtraceRegs, repeats func(Call) bool) error {
+	if regs.Cs != longMode || -regs.Rax != uint64(unix.EINTR) || !repeats(callIn(regs)) {
+		return nil
+	}
 	regs.Rax = ^uint64(restartUnlessHandled - 1)
-	return unix.PtraceSetRegs(int(t), &regs)
+	return t.registers(unix.PTRACE_SETREGS, regs)
 }
 
 // failsAtStop reports whether a stop may end it with EINTR. Any timeout begins anew if it is repeated.

@@ -29,9 +29,6 @@ func (Context) WaitsEndlessly() bool { return false }
 // OpenIn needs x86-64.
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
 
-// OpenInRepeating needs x86-64.
-func OpenInRepeating(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
-
 // Visit needs x86-64.
 func Visit(int, func(Guest) error) error { return ErrUnfit }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -64,19 +65,22 @@ var errRunning = errors.New("the thread has not stopped")
 func (t Thread) wait(options int) (_ Stop, err error) {
 	var info unix.Siginfo
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = unix.Waitid(unix.P_PID, int(t), &info, unix.WSTOPPED|unix.WNOWAIT|unix.WALL|options, nil)
+		err = unix.Waitid(unix.P_PID, int(t), &info, unix.WSTOPPED|unix.WALL|options, nil)
 	}
-	if err == nil && info.Signo == 0 {
+	if err != nil {
+		return 0, os.NewSyscallError("waitid", err)
+	}
+	if info.Signo == 0 {
 		return 0, errRunning
 	}
-	var status unix.WaitStatus
-	if err == nil {
-		_, err = unix.Wait4(int(t), &status, unix.WNOHANG|unix.WALL, nil)
-	}
-	if err == nil && !status.Stopped() {
-		err = unix.ESRCH
-	}
-	return Stop(status), os.NewSyscallError("waitid", err)
+	const stopped = 0x7f
+	return Stop(statusIn(&info))<<8 | stopped, nil
+}
+
+// statusIn returns si_status, which unix.Siginfo does not name.
+func statusIn(info *unix.Siginfo) int32 {
+	const statusAt = 24
+	return *(*int32)(unsafe.Add(unsafe.Pointer(info), statusAt))
 }
 
 // waitUntil is Wait for a thread that may be frozen, or in a call that cannot be interrupted.
@@ -119,9 +123,7 @@ func Hold(tids []int, until time.Time) (failure error) {
 	tracing.RLock()
 	defer tracing.RUnlock()
 	var seized group
-	for _, tid := range tids {
-		_ = seized.seize(tid, 0) // or it has ended, or has another tracer
-	}
+	_ = seized.seize(tids, 0) // Any other has ended, or has another tracer.
 	var held []Thread
 	for _, t := range seized {
 		stop, err := t.waitUntil(until)

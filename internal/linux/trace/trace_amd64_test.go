@@ -74,7 +74,7 @@ func TestAnExecGoesOnWhileItsThreadsAreSeized(t *testing.T) {
 					_ = g[0].ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))
 				}
 			}
-			return g.seize(r.pid, 0)
+			return g.seize([]int{r.pid}, 0)[r.pid]
 		})
 	}()
 	select {

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	futexWait, futexWaitBitset, futexCommand = 0, 9, 0x7f
-	interrupted                              = math.MaxUint64 - uint64(unix.EINTR) + 1
+	interrupted = math.MaxUint64 - uint64(unix.EINTR) + 1
 	// unfinished is ERESTART_RESTARTBLOCK, which a brake gives back.
 	unfinished = math.MaxUint64 - uint64(516) + 1
 )
@@ -42,13 +41,13 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 			return nil // it is in no call
 		}
 		if s.Call == unix.SYS_RESTART_SYSCALL {
-			s.Call = restartedCall(restarts[t.ID], args[0])
+			s.Call = trace.RestartedCall(restarts[t.ID], args[0])
 		}
 		if !s.findEnd(t, args, offsets) {
 			return nil
 		}
 		if s.End != 0 {
-			s.Timeout = s.timeoutIn(&unix.PtraceRegs{Rdi: args[0], Rdx: args[2], R10: args[3]})
+			s.Timeout = trace.TimeoutIn(s.Call, &unix.PtraceRegs{Rdi: args[0], Rdx: args[2], R10: args[3]})
 		}
 		s.Thread, s.tid = t.OwnID, t.ID
 		all = append(all, s)
@@ -57,47 +56,19 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 	return all, err
 }
 
-// restartedCall returns the call that a function of the kernel's carries on. Its arguments are still in their registers.
-func restartedCall(function string, first uint64) uint64 {
-	const clockIDs = 16 // and no address is as low
-	switch {
-	case function == "do_restart_poll":
-		return unix.SYS_POLL
-	case function == "futex_wait_restart":
-		return unix.SYS_FUTEX
-	case function == "hrtimer_nanosleep_restart" && uint32(first) < clockIDs:
-		return unix.SYS_CLOCK_NANOSLEEP
-	case function == "hrtimer_nanosleep_restart":
-		return unix.SYS_NANOSLEEP
-	}
-	return unix.SYS_RESTART_SYSCALL
-}
-
 // findEnd sets End, and reports whether the call is a sleep.
 func (s *sleep) findEnd(t hidden.Thread, args [6]uint64, offsets clocks) bool {
-	monotonic := readClock(unix.CLOCK_MONOTONIC) - offsets.Monotonic
-	switch s.Call {
-	case unix.SYS_POLL:
-		if int32(args[2]) >= 0 {
-			s.End = after(t.PollEnd - monotonic)
-		}
-		return true
-	case unix.SYS_FUTEX:
-		if args[1]&futexCommand == futexWait {
-			s.End = after(t.FutexEnd - monotonic)
-		}
-		return args[3] != 0 && (s.End != 0 || args[1]&futexCommand == futexWaitBitset)
-	case unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP:
-		switch t.SleepClock {
-		case unix.CLOCK_MONOTONIC: // which times CLOCK_REALTIME's relative sleeps too
-			s.End = after(t.SleepEnd - monotonic)
-		case unix.CLOCK_BOOTTIME:
-			s.End = after(t.SleepEnd - readClock(unix.CLOCK_BOOTTIME) + offsets.Boottime)
-		}
-		absolute := s.Call == unix.SYS_CLOCK_NANOSLEEP && args[1]&unix.TIMER_ABSTIME != 0
-		return s.End != 0 && !absolute
+	call := trace.NewCall(s.Call, args[:]...)
+	end, clock := call.RelativeEnd(trace.Deadlines{SleepClock: t.SleepClock, Sleep: t.SleepEnd, Poll: t.PollEnd, Futex: t.FutexEnd})
+	switch {
+	case end == 0:
+		return call.RestartsAlike() || call.IsEndless()
+	case clock == unix.CLOCK_BOOTTIME:
+		s.End = after(end - readClock(clock) + offsets.Boottime)
+	default:
+		s.End = after(end - readClock(clock) + offsets.Monotonic)
 	}
-	return trace.NewCall(s.Call, args[:]...).IsEndless()
+	return true
 }
 
 // resumeSleeps puts the sleepers of a stopped task back to sleep. One that cannot be carried on ends as CRIU left it, with EINTR.
@@ -128,7 +99,7 @@ func (s sleep) carryOn(t trace.Thread) error {
 		return err
 	}
 	if s.isHalfDone(regs) {
-		regs.Rip, regs.Rax, *s.timeoutIn(&regs) = s.Next, interrupted, *s.Timeout
+		regs.Rip, regs.Rax, *trace.TimeoutIn(s.Call, &regs) = s.Next, interrupted, *s.Timeout
 	}
 	if regs.Rip != s.Next || regs.Rsp != s.Stack || regs.Rax != interrupted && regs.Rax != unfinished {
 		return t.Release(&regs, stop)
@@ -167,29 +138,18 @@ func (s sleep) carryOn(t trace.Thread) error {
 // isHalfDone reports whether a mover has died as it carried the sleep on, and so left the thread with another timeout.
 func (s sleep) isHalfDone(regs unix.PtraceRegs) bool {
 	atCall := regs.Rsp == s.Stack && (regs.Rip == s.Next || regs.Rip == s.Next-trace.CallSize)
-	return atCall && s.Timeout != nil && *s.timeoutIn(&regs) != *s.Timeout
-}
-
-// timeoutIn returns the register that has the call's timeout.
-func (s sleep) timeoutIn(regs *unix.PtraceRegs) *uint64 {
-	switch s.Call {
-	case unix.SYS_NANOSLEEP:
-		return &regs.Rdi
-	case unix.SYS_FUTEX:
-		return &regs.R10
-	}
-	return &regs.Rdx // of poll and clock_nanosleep
+	return atCall && s.Timeout != nil && *trace.TimeoutIn(s.Call, &regs) != *s.Timeout
 }
 
 // shorten gives a call another timeout.
 func (s sleep) shorten(t trace.Thread, call *unix.PtraceRegs, left time.Duration) error {
 	if s.Call == unix.SYS_POLL {
-		*s.timeoutIn(call) = uint64(min(math.MaxInt32, (left + time.Millisecond - 1).Milliseconds()))
+		*trace.TimeoutIn(s.Call, call) = trace.PollTimeout(left)
 		return nil
 	}
 	timeout, _ := binary.Append(nil, binary.NativeEndian, unix.NsecToTimespec(int64(left))) // whose size is fixed
 	at := (call.Rsp - trace.RedZone - uint64(len(timeout))) &^ 7
-	*s.timeoutIn(call) = at
+	*trace.TimeoutIn(s.Call, call) = at
 	_, err := unix.PtracePokeData(int(t), uintptr(at), timeout)
 	return err
 }

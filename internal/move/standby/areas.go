@@ -48,7 +48,11 @@ const (
 
 	// vmPassing note how the area is tracked, and how it was once charged.
 	vmPassing = vmTracked | vmSoftDirty | vmAccounted
-	vmCarried = vmAccess | vmKey | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve |
+	// vmWasWritten is not the kernel's. It marks anonymous memory that has been written, and may not be now.
+	vmWasWritten = 1 << 63
+	// vmChangeable can change without the loss of pages.
+	vmChangeable = vmAccess | vmKey | vmWasWritten
+	vmCarried    = vmWasWritten | vmAccess | vmKey | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve |
 		vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
 )
 
@@ -71,6 +75,8 @@ func (r *areaRecord) area() area {
 	a := area{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags &^ vmPassing, File: r.File}
 	if a.hasFile() {
 		a.Base = r.Page*pageSize - r.Start
+	} else if r.OwnPages != 0 && r.Flags&unix.PROT_WRITE == 0 {
+		a.Flags |= vmWasWritten
 	}
 	return a
 }
@@ -94,7 +100,7 @@ type areaMessage struct {
 }
 
 func (k *areaKind) send(s *Source) (err error) {
-	if s.areas, err = peek.OfProcess[areaRecord](s.engine.areas, s.pid); err != nil {
+	if s.areas, err = s.listAreas(); err != nil {
 		return err
 	}
 	if !s.frozen && s.writes != nil {
@@ -221,7 +227,14 @@ func changeAreas(t *Standby, changes []areaChange) error {
 }
 
 // protect names the area's key only if the standby has keys, since a processor without them lacks that call.
+//
+// Neighbours can merge again only if they share the kernel's record of their pages, which an area takes from a writable
+// neighbour at its first write. So an area that was written before it was closed goes the same way here.
 func protect(t *Standby, a area) {
+	if a.Flags&vmWasWritten != 0 {
+		t.stub.add(unix.SYS_MPROTECT, a.Start, a.Size(), unix.PROT_READ|unix.PROT_WRITE)
+		t.stub.add(unix.SYS_MADVISE, a.Start, pageSize, unix.MADV_POPULATE_WRITE)
+	}
 	if t.keys.taken {
 		t.stub.add(unix.SYS_PKEY_MPROTECT, a.Start, a.Size(), a.Flags&vmAccess, a.Flags&vmKey>>vmKeyShift)
 		return
@@ -248,13 +261,13 @@ func mapArea(t *Standby, a area, fd int) {
 		flags, offset = flags|unix.MAP_ANONYMOUS, 0
 	}
 	t.stub.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, uint64(fd), offset)
-	if a.Flags&vmKey != 0 {
-		protect(t, a)
-	}
 	for flag, advice := range adviceByFlag {
 		if a.Flags&flag != 0 {
 			t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), advice)
 		}
+	}
+	if a.Flags&(vmKey|vmWasWritten) != 0 {
+		protect(t, a)
 	}
 }
 
@@ -353,7 +366,7 @@ func compareAreas(old, next []area) (changes []areaChange) {
 		case is == nil && was == nil:
 		case is == nil:
 			changes = append(changes, areaChange{piece, unmap})
-		case was == nil || was.File != is.File || was.Base != is.Base || (was.Flags^is.Flags)&^(vmAccess|vmKey) != 0:
+		case was == nil || was.File != is.File || was.Base != is.Base || (was.Flags^is.Flags)&^vmChangeable != 0:
 			changes = append(changes, areaChange{piece, remap})
 		case was.Flags != is.Flags:
 			changes = append(changes, areaChange{piece, reprotect})

@@ -112,6 +112,9 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"oom-score", root},
 		{"mapped-files", root},
 		{"mapped-locks", root},
+		{"divided-area", root},
+		{"sleeping-threads", root},
+		{"tiles", nobody},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)

@@ -20,15 +20,18 @@ import (
 // An Engine has what every move on a host shares. Opening one takes a few hundred milliseconds, so keep it. It is safe for
 // concurrent use.
 type Engine struct {
-	process, threads, areas, files, addresses *ebpf.Program
-	probe                                     *hidden.Probe
-	words                                     *peek.Reader
-	states                                    *kernelstate.Reader
+	process, threads, areas, files, addresses, contexts *ebpf.Program
+	probe                                               *hidden.Probe
+	words                                               *peek.Reader
+	states                                              *kernelstate.Reader
 	// level is the depth of the caller's PID namespace.
 	level uint64
 	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
 	landlockWord int
 	restarts     map[uint64]string
+	// vectors is the layout of the vector registers, and vectorsSize that of the kernel's copy of them.
+	vectors     *vectorLayout
+	vectorsSize int
 	// processors are those that the mover may use.
 	processors []uint64
 }
@@ -57,6 +60,12 @@ func (e *Engine) load() (err error) {
 		return err
 	}
 	if e.addresses, err = loadIterator[descriptorAddress](b, overFiles); err != nil {
+		return err
+	}
+	if e.vectors, err = readVectorLayout(); err != nil {
+		return err
+	}
+	if e.contexts, e.vectorsSize, err = loadContexts(b); err != nil {
 		return err
 	}
 	if e.probe, err = hidden.NewProbe(0); err != nil {
@@ -114,7 +123,7 @@ func (e *Engine) calibrate() error {
 
 // Close frees the engine, once its moves have ended.
 func (e *Engine) Close() error {
-	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.addresses.Close())
+	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.addresses.Close(), e.contexts.Close())
 	if e.probe != nil {
 		err = errors.Join(err, e.probe.Close())
 	}

@@ -27,9 +27,11 @@ type namedKind struct {
 func newKinds() []namedKind {
 	return []namedKind{
 		{"kernel state", new(observerKind)}, // It only starts a snapshot, which takes a while.
-		{"process", new(processKind)},       // It is early, since the others use its record.
-		{"handlers", new(handlerKind)},      // They come before any signal is queued, since SIG_IGN discards those.
-		{"files", new(fileKind)},            // They come before the pages, which a change to a mapped file could drop.
+		{"survey", new(surveyKind)},
+		{"process", new(processKind)},  // It is early, since the others use its record.
+		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
+		{"threads", new(endedKind)},
+		{"files", new(fileKind)}, // They come before the pages, which a change to a mapped file could drop.
 		{"areas", new(areaKind)},
 		{"pages", new(pageKind)},
 		{"threads", new(threadKind)}, // The first gives up its privileges here.
@@ -41,8 +43,7 @@ func newKinds() []namedKind {
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"registers", new(registerKind)},     // This takes the stub away, so no later kind can make calls.
 		{"clocks", new(clockKind)},
-		{"state", new(readBackKind)}, // These are last, since they compare the finished standby.
-		{"kernel state", new(witnessKind)},
+		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.
 	}
 }
 

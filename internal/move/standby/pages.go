@@ -56,13 +56,14 @@ func (k *pageKind) receive(t *Standby) error {
 	if err := t.get(&lists); err != nil {
 		return err
 	}
-	for _, s := range fromBytes[precopy.Span](lists.Drop) {
+	drop, send := fromBytes[precopy.Span](lists.Drop), fromBytes[precopy.Span](lists.Send)
+	for _, s := range drop {
 		t.stub.add(unix.SYS_MADVISE, s.Start, s.Size(), unix.MADV_DONTNEED)
 	}
 	if err := t.stub.run(t.pid); err != nil {
 		return err
 	}
-	err := k.eachChunk(fromBytes[precopy.Span](lists.Send), func(spans []precopy.Span, room []byte) error {
+	err := k.eachChunk(send, func(spans []precopy.Span, room []byte) error {
 		if _, err := io.ReadFull(t.stream, room); err != nil {
 			return err
 		}
@@ -75,6 +76,9 @@ func (k *pageKind) receive(t *Standby) error {
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(t.rseqs.mend(t, drop), t.rseqs.mend(t, send)); err != nil {
 		return err
 	}
 	return t.mapped.checkCopies(t, lists.Copied)

@@ -3,156 +3,241 @@
 package standby
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
+	"reflect"
+	"sync"
 
+	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/linux/trace"
 )
 
-// An rseq is a thread's area for restartable sequences.
-type rseq struct {
-	Address   uint64 `kernel:"rseq.usrptr|rseq"`
-	Size      uint64 `kernel:"rseq.len|rseq_len"`
-	Signature uint64 `kernel:"rseq.sig|rseq_sig"`
+// A contextRecord is what the kernel has saved of a thread that is not on a processor.
+type contextRecord struct {
+	// OnProcessor is first, so that it speaks for the rest of a stopped thread's record.
+	OnProcessor uint64 `kernel:"on_cpu"`
+	Address     uint64 `kernel:"(address)"`
+	// Registers are a struct pt_regs, which is the start of what ptrace gives.
+	Registers [21]uint64 `kernel:"(registers)"`
+	FSBase    uint64     `kernel:"thread.fsbase"`
+	GSBase    uint64     `kernel:"thread.gsbase"`
+	DS        uint64     `kernel:"thread.ds"`
+	ES        uint64     `kernel:"thread.es"`
+	FS        uint64     `kernel:"thread.fsindex"`
+	GS        uint64     `kernel:"thread.gsindex"`
+	KeyRights uint64     `kernel:"thread.pkru"`
+	// A call such as ppoll puts the thread's own mask aside until it returns.
+	Mask         uint64 `kernel:"blocked"`
+	MaskAside    uint64 `kernel:"saved_sigmask"`
+	HasMaskAside uint64 `kernel:"(bit)restore_sigmask"`
+	Restart      restartBlock
+	// Vectors has room for all but AMX's tiles.
+	Vectors [2816 / 8]uint64 `kernel:"(vectors)"`
 }
 
-// registerKind carries the threads' registers and masks of signals.
-//
-// It also registers their rseq areas, which must follow the last pages. The kernel writes a thread's processor there
-// whenever the thread runs, so an earlier registration would spoil pages, or leave the source's processor in place.
+// loadContexts returns the iterator of such records, and how many bytes of their vectors it fills. That is the size of the
+// kernel's copy, whose end may be that of a page.
+func loadContexts(b *peek.Builder) (*ebpf.Program, int, error) {
+	type sizeRecord struct {
+		Size uint64 `kernel:"(fpu)fpstate.size"`
+	}
+	sizes, err := loadIterator[sizeRecord](b, overThreads)
+	if err != nil {
+		return nil, 0, err
+	}
+	own, err := readOne[sizeRecord](sizes, os.Getpid())
+	if err := errors.Join(err, sizes.Close()); err != nil {
+		return nil, 0, err
+	}
+	size := min(int(own.Size), len(bytesOf(&new(contextRecord).Vectors)))
+	program, err := (&emitter{Builder: b, vectorsSize: int32(size)}).load(overThreads, reflect.TypeFor[contextRecord]())
+	return program, size, err
+}
+
+// generalState is all of a thread's context that is cheap to set.
+type generalState struct {
+	Registers unix.PtraceRegs
+	Mask      uint64
+}
+
+func (r *contextRecord) general() generalState {
+	g := generalState{Mask: r.Mask}
+	if r.HasMaskAside != 0 {
+		g.Mask = r.MaskAside
+	}
+	regs := &g.Registers
+	copy(bytesOf(regs), bytesOf(&r.Registers))
+	const selector = 0xffff // With FRED the kernel keeps more above them.
+	regs.Cs, regs.Ss = regs.Cs&selector, regs.Ss&selector
+	regs.Fs_base, regs.Gs_base, regs.Ds, regs.Es, regs.Fs, regs.Gs = r.FSBase, r.GSBase, r.DS, r.ES, r.FS, r.GS
+	return g
+}
+
+// A contextChange has those parts of a thread's context that the target lacks.
+type contextChange struct {
+	ID int
+	// General has the bytes of a generalState, and Vectors is packed. KeyRights goes with Vectors.
+	General, Vectors []byte
+	KeyRights        uint32
+	Deadline         deadline
+}
+
+// registerKind carries the threads' registers and masks of signals. Most threads of a large process sleep through its move,
+// so theirs are read from the kernel and set in the rounds, and the freeze sends only what differs from that.
 type registerKind struct{}
 
-type threadContext struct {
-	ID      int
-	Rseq    rseq
-	Context trace.Context
-}
-
-// largestVectors is room for any processor's further registers.
-const largestVectors = 64 << 10
-
 func (registerKind) send(s *Source) error {
-	if !s.frozen {
-		return nil
+	records, err := s.listContexts()
+	if err != nil {
+		return err
 	}
-	room := make([]byte, largestVectors)
-	contexts := make([]threadContext, len(s.threads))
-	for i := range s.threads {
-		r := &s.threads[i]
-		c, err := trace.Thread(r.idAt(s.engine.level)).Context(room)
-		if errors.Is(err, trace.ErrUnfit) {
-			return refuse("%v", err)
+	offsets := sync.OnceValues(func() (Clocks, error) { return clockOffsets(s.pid) })
+	var changes []contextChange
+	var vectors []byte
+	found := 0
+	for i := range records {
+		r := &records[i]
+		th := s.threads.byAddress[r.Address]
+		if th == nil {
+			continue
+		}
+		found++
+		general, change := r.general(), contextChange{ID: th.ID}
+		switch {
+		case s.frozen:
+			general, change.Deadline, err = s.readStopped(th.tid, r, offsets)
+		case th.tid == s.pid || r.OnProcessor != 0 || general.Registers.Rax != underWay || general.Registers.Cs != longMode:
+			continue // The standby's first thread runs the stub until the end.
+		default:
+			foreseeWait(&general.Registers)
 		}
 		if err != nil {
 			return err
 		}
-		if c.NeedsRestartBlock() {
-			if err := repeatWait(&c, s.engine.restarts[r.Restart]); err != nil {
+		vectors, err = s.engine.vectors.pack(vectors[:0], bytesOf(&r.Vectors)[:s.engine.vectorsSize])
+		if err != nil {
+			if s.frozen {
 				return err
 			}
-		}
-		c.Vectors = bytes.Clone(trimZeros(c.Vectors))
-		contexts[i] = threadContext{r.ownID(), r.Rseq, c}
-	}
-	return s.putNow(contexts)
-}
-
-// trimZeros drops most of the zeros at the end, which are most of the bytes on a processor with AMX.
-func trimZeros(b []byte) []byte {
-	var zeros [256]byte
-	for bytes.HasSuffix(b, zeros[:]) {
-		b = b[:len(b)-len(zeros)]
-	}
-	return b
-}
-
-// These are the kernel's functions that go on with an interrupted wait.
-const futexRestart, pollRestart, sleepRestart = "futex_wait_restart", "do_restart_poll", "hrtimer_nanosleep_restart"
-
-// repeatWait has a thread start its timed wait again, since the deadline stays in the source's kernel. A wait with a
-// relative timeout so ends late. After an earlier stop only the kernel's function tells which call it was.
-func repeatWait(c *trace.Context, function string) error {
-	switch {
-	case function == futexRestart:
-		return c.RepeatAs(unix.SYS_FUTEX)
-	case function == pollRestart:
-		return c.RepeatAs(unix.SYS_POLL)
-	case function == sleepRestart && c.Regs.Rdi < pageSize: // The first argument is a clock, and no address.
-		return c.RepeatAs(unix.SYS_CLOCK_NANOSLEEP)
-	case function == sleepRestart:
-		return c.RepeatAs(unix.SYS_NANOSLEEP)
-	}
-	return refuse("a thread is in a timed wait of an unknown kind")
-}
-
-// findRestartFunctions returns their names by their addresses. If the kernel hides those, timed waits are refused.
-func findRestartFunctions() (map[uint64]string, error) {
-	symbols, err := os.Open("/proc/kallsyms")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = symbols.Close() }()
-	wanted, found := []string{futexRestart, pollRestart, sleepRestart}, map[uint64]string{}
-	lines := bufio.NewScanner(symbols)
-	for len(found) < len(wanted) && lines.Scan() {
-		fields := strings.Fields(lines.Text())
-		if len(fields) != 3 || !slices.Contains(wanted, fields[2]) {
+			vectors, err = nil, nil
 			continue
 		}
-		if address, err := strconv.ParseUint(fields[0], 16, 64); err == nil && address != 0 {
-			found[address] = fields[2]
+		if general != th.general || change.Deadline.End != 0 {
+			th.general, change.General = general, bytesOf(&general)
+		}
+		if !bytes.Equal(vectors, th.vectors) || uint32(r.KeyRights) != th.keyRights {
+			th.vectors, th.keyRights = bytes.Clone(vectors), uint32(r.KeyRights)
+			change.Vectors, change.KeyRights = th.vectors, th.keyRights
+		}
+		if change.General != nil || change.Vectors != nil {
+			changes = append(changes, change)
 		}
 	}
-	return found, lines.Err()
+	if s.frozen && found != len(s.threads.byAddress) {
+		return errors.New("a thread has ended in the freeze")
+	}
+	return s.putNow(changes)
+}
+
+// longMode is the code segment of a 64-bit program.
+const longMode = 0x33
+
+// readStopped completes a stopped thread's record.
+func (s *Source) readStopped(tid int, r *contextRecord, offsets func() (Clocks, error)) (g generalState, d deadline, err error) {
+	g = r.general()
+	isInCall := int64(g.Registers.Orig_rax) >= 0 && g.Registers.Rax != unix.SYS_RESTART_SYSCALL
+	if r.OnProcessor != 0 || !isInCall {
+		// Ptrace waits until the thread has left its processor, after which the kernel has saved all.
+		regs, err := trace.Thread(tid).Resumable()
+		if err != nil {
+			return g, d, err
+		}
+		if *r, err = readOne[contextRecord](s.engine.contexts, tid); err != nil {
+			return g, d, err
+		}
+		g = generalState{regs, r.general().Mask}
+	}
+	if g.Registers.Cs != longMode {
+		return g, d, refuse("a thread runs 32-bit code")
+	}
+	d, err = s.engine.describeWait(&g.Registers, &r.Restart, offsets)
+	return g, d, err
 }
 
 func (registerKind) receive(t *Standby) error {
-	if !t.frozen {
-		return nil
-	}
-	var contexts []threadContext
-	if err := t.get(&contexts); err != nil {
+	var changes []contextChange
+	if err := t.get(&changes); err != nil {
 		return err
 	}
-	if len(contexts) != len(t.tids) {
-		return errors.New("the stream has registers for other threads than the standby has")
-	}
-	for i := range contexts {
-		if r := contexts[i].Rseq; r.Address != 0 {
-			t.stub.add(unix.SYS_RSEQ, r.Address, r.Size, 0, r.Signature)
+	standard := make([]byte, t.engine.vectors.size)
+	for _, c := range changes {
+		th := t.threads[c.ID]
+		if th == nil {
+			return fmt.Errorf("the stream has registers for thread %d, which the standby lacks", c.ID)
 		}
-		if err := t.stub.start(t.tids[contexts[i].ID]); err != nil {
+		if err := th.change(t, &c, standard); err != nil {
 			return err
 		}
 	}
-	if err := t.stub.finish(); err != nil {
-		return err
-	}
-	if err := t.stub.remove(t.pid); err != nil {
-		return err
-	}
-	room := make([]byte, largestVectors)
-	own, err := trace.Thread(t.pid).Context(room)
-	if err != nil {
-		return err
-	}
-	for i := range contexts {
-		c := contexts[i].Context
-		if c.VectorsSize != own.VectorsSize || len(c.Vectors) > c.VectorsSize {
-			return refuse("this host's processor has other registers")
+	if t.frozen {
+		t.threads[t.ownPID].Rseq.register(t.stub) // Until now it ran the stub, and so would have written there.
+		if err := t.stub.run(t.pid); err != nil {
+			return err
 		}
-		clear(room[copy(room, c.Vectors):c.VectorsSize])
-		c.Vectors = room[:c.VectorsSize]
-		if err := trace.Thread(t.tids[contexts[i].ID]).SetContext(&c); err != nil {
+		if err := t.stub.remove(t.pid); err != nil {
+			return err
+		}
+	}
+	for _, th := range t.threads {
+		if err := th.setGeneral(t.frozen); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (th *standbyThread) change(t *Standby, c *contextChange, standard []byte) error {
+	if c.Vectors != nil {
+		if err := t.engine.vectors.unpack(standard, c.Vectors, c.KeyRights); err != nil {
+			return err
+		}
+		if err := trace.Thread(th.tid).SetVectors(standard); err != nil {
+			return refuse("thread %d cannot have its vector registers: %v", th.ID, err)
+		}
+	}
+	if c.General != nil {
+		th.general, th.hasGeneral = &fromBytes[generalState](c.General)[0], false
+	}
+	if c.Deadline.End == 0 {
+		return nil
+	}
+	if err := th.recall(); err != nil {
+		return err
+	}
+	return c.Deadline.resume(t, th.tid, &th.general.Registers)
+}
+
+func (th *standbyThread) setGeneral(frozen bool) error {
+	if th.general == nil && frozen {
+		return fmt.Errorf("the stream has no registers for thread %d", th.ID)
+	}
+	if th.general == nil || th.hasGeneral {
+		return nil
+	}
+	th.hasGeneral = true
+	if err := trace.Thread(th.tid).SetRegisters(&th.general.Registers); err != nil {
+		return refuse("thread %d cannot have its registers: %v", th.ID, err)
+	}
+	return trace.Thread(th.tid).SetMask(th.general.Mask)
+}
+
+// recall readies a thread that may have its context for the stub, which leaves the vector registers alone.
+func (th *standbyThread) recall() error {
+	th.hasGeneral = false
+	return trace.Thread(th.tid).SetMask(stubMask)
 }

@@ -109,5 +109,9 @@ func (th *thread) schedule(tid int, from *thread) error {
 	if err := unix.SchedSetaffinity(tid, &set); err != nil {
 		return refuse("thread %d cannot have its processors: %v", th.ID, err)
 	}
+	var given unix.CPUSet
+	if err := unix.SchedGetaffinity(tid, &given); err != nil || given != set {
+		return refuse("thread %d can have only some of its processors", th.ID)
+	}
 	return nil
 }

@@ -3,6 +3,8 @@
 package standby
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
@@ -74,9 +76,8 @@ func (signalKind) send(s *Source) error {
 	if err := read(s.pid, 0, s.process.Pending); err != nil {
 		return err
 	}
-	for i := range s.threads {
-		r := &s.threads[i]
-		if err := read(r.idAt(s.engine.level), r.ownID(), r.Pending); err != nil {
+	for _, th := range s.threads.all {
+		if err := read(th.tid, th.ID, th.pending); err != nil {
 			return err
 		}
 	}
@@ -93,17 +94,19 @@ func (signalKind) receive(t *Standby) error {
 		return err
 	}
 	for _, q := range queues {
-		tid := t.pid
+		th := t.threads[cmp.Or(q.Thread, t.ownPID)]
+		if err := th.recall(); err != nil {
+			return err
+		}
 		for _, info := range q.Signals {
 			details := t.stub.place(bytesOf(&info))
 			if q.Thread == 0 {
 				t.stub.add(unix.SYS_RT_SIGQUEUEINFO, uint64(t.ownPID), uint64(info.Signal()), details)
 				continue
 			}
-			tid = t.tids[q.Thread]
 			t.stub.add(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.ownPID), uint64(q.Thread), uint64(info.Signal()), details)
 		}
-		if err := t.stub.run(tid); err != nil {
+		if err := t.stub.run(th.tid); err != nil {
 			return err
 		}
 	}

@@ -64,6 +64,8 @@ type Source struct {
 	// tracer is the thread that stops the process, and stopped is nil unless it holds that.
 	tracer  *tracer
 	stopped *trace.Frozen
+	// clockCode is the vDSO's.
+	clockCode trace.Code
 	// stoppedAt is later than any reading that the frozen process has made.
 	stoppedAt Clocks
 
@@ -71,11 +73,12 @@ type Source struct {
 	frozen      bool
 	observation *observation
 	process     processRecord
-	threads     []threadRecord
-	areas       []areaRecord
-	private     []precopy.Private
-	emptied     []precopy.Span
-	pageBytes   uint64
+	threads     sourceThreads
+	survey
+	areas     []areaRecord
+	private   []precopy.Private
+	emptied   []precopy.Span
+	pageBytes uint64
 }
 
 // NewSource starts to move a process, and writes the preface. It stops the process for a moment.
@@ -122,6 +125,7 @@ func (s *Source) begin() (err error) {
 	if p.VDSO, _, err = readVDSO(s.pid); err != nil {
 		return inKind("vDSO", err)
 	}
+	s.clockCode = p.VDSO.code()
 	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
 		return err
 	}
@@ -226,7 +230,7 @@ func (s *Source) Stop() error {
 		return nil
 	}
 	err := s.tracer.do(func() (err error) {
-		s.stopped, err = trace.Freeze(s.pid)
+		s.stopped, err = trace.Freeze(s.pid, s.clockCode)
 		return err
 	})
 	if err != nil {

@@ -67,7 +67,8 @@ type Standby struct {
 	frozen  bool
 	ownPID  int
 	process processState
-	threads []thread
+	threads map[int]*standbyThread
+	rseqs   rseqAreas
 	areas   []area
 	mapped  targetFiles
 	keys    protectionKeys

@@ -92,11 +92,17 @@ func newStub(pid, pidfd int, instruction uint64) (*stub, error) {
 	return s, nil
 }
 
+// calling returns the registers with which an instruction makes a call.
+func (s *stub) calling(instruction uint64, c trace.Call) unix.PtraceRegs {
+	r := s.regs
+	r.Rip, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = instruction, c.Number, c.Args[0], c.Args[1], c.Args[2], c.Args[3], c.Args[4], c.Args[5]
+	return r
+}
+
 // step makes one call by a single step. The thread then stops as for a signal, so the kernel will restart whatever call
 // its next registers show.
 func (s *stub) step(tid int, instruction uint64, c trace.Call) (uint64, error) {
-	r := s.regs
-	r.Rip, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = instruction, c.Number, c.Args[0], c.Args[1], c.Args[2], c.Args[3], c.Args[4], c.Args[5]
+	r := s.calling(instruction, c)
 	if err := unix.PtraceSetRegs(tid, &r); err != nil {
 		return 0, err
 	}

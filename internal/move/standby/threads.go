@@ -4,7 +4,9 @@ package standby
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -20,12 +22,14 @@ type threadRecord struct {
 	Rseq        rseq
 	Shared      threadShared
 
-	Level uint64 `kernel:"thread_pid.level"`
+	Tiles tileRecord
+
+	Address uint64 `kernel:"(address)"`
+	Level   uint64 `kernel:"thread_pid.level"`
 	// IDs has an id and its namespace for each level.
 	IDs     [mostLevels][2]uint64 `kernel:"thread_pid.numbers"`
 	Flags   uint64                `kernel:"flags"`
 	Pending uint64                `kernel:"pending.signal"`
-	Restart uint64                `kernel:"restart_block.fn"`
 	// Security is the start of the security modules' data. The cast is to any structure's first member.
 	Security [8]uint64 `kernel:"real_cred.security>list_head:next"`
 	// The list of children is circular, so these are equal only if it is empty.
@@ -87,6 +91,8 @@ type thread struct {
 	Fixed       threadFixed
 	Priorities  priorities
 	Credentials credentials
+	Rseq        rseq
+	Tiles       tileUse
 	// Affinity is empty unless the thread has chosen its processors. It has the bytes of a set.
 	Affinity string
 }
@@ -98,7 +104,7 @@ func (e *Engine) listThreads(pid int) ([]threadRecord, error) {
 }
 
 func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
-	t = thread{ID: r.ownID(), Settings: r.Settings, Fixed: r.Fixed, Priorities: r.Priorities.chosen(), Affinity: r.Affinity.chosen(e.processors)}
+	t = thread{ID: r.ownID(), Rseq: r.Rseq, Tiles: r.Tiles.use(), Settings: r.Settings, Fixed: r.Fixed, Priorities: r.Priorities.chosen(), Affinity: r.Affinity.chosen(e.processors)}
 	name := bytesOf(&t.Settings.Name)
 	clear(name[len(unix.ByteSliceToString(name)):])
 	if t.Settings.AltStackSize == 0 {
@@ -108,37 +114,122 @@ func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
 	return t, err
 }
 
-// threadKind carries every thread but the first, and the first one's credentials. A thread whose settings change is made
-// again.
-//
-// If the source has given up privileges, the first thread does so at once, so that it opens files as the source did.
-// Another thread then stays as the founder until the freeze, for whatever the source did before that.
-type threadKind struct{ made map[int]thread }
+// sourceThreads are those that the target has been told of.
+type sourceThreads struct {
+	byID map[int]*sourceThread
+	// byAddress has the same by the kernel's addresses, and all has them in order, with the first thread first.
+	byAddress map[uint64]*sourceThread
+	all       []*sourceThread
+	// news has those that are new in this round, and the first thread.
+	news []thread
+}
 
-func (*threadKind) send(s *Source) (err error) {
-	if s.threads, err = s.engine.listThreads(s.pid); err != nil {
+type sourceThread struct {
+	thread
+	// tid is the caller's id for it, and pending has the signals that wait for it.
+	tid     int
+	pending uint64
+	// The rest is the context that has been sent.
+	general   generalState
+	vectors   []byte
+	keyRights uint32
+}
+
+// endedKind ends the threads that the source no longer has, and those whose settings have changed, which are made again.
+// It comes before the areas, since the kernel writes to a thread's rseq area as that runs to its end.
+type endedKind struct{}
+
+func (endedKind) send(s *Source) error {
+	records, err := s.listThreads()
+	if err != nil {
 		return err
 	}
-	if len(s.threads) == 0 || s.threads[0].idAt(s.engine.level) != s.pid {
+	if len(records) == 0 || records[0].idAt(s.engine.level) != s.pid {
 		return refuse("the first has ended")
 	}
-	threads := make([]thread, 0, len(s.threads))
-	for i := range s.threads {
-		r := &s.threads[i]
-		t, err := s.engine.describeThread(r)
+	earlier := s.threads.byID
+	s.threads = sourceThreads{byID: make(map[int]*sourceThread, len(records)), byAddress: make(map[uint64]*sourceThread, len(records))}
+	for i := range records {
+		r := &records[i]
+		th, err := s.engine.describeThread(r)
 		if err == nil {
-			err = s.checkThread(r)
+			err = s.checkThread(r, &records[0])
 		}
-		if err != nil && !s.frozen && s.hasEnded(r) {
+		if !s.frozen && i > 0 && (err != nil && s.hasEnded(r) || !s.hadMemoryOf(r)) {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		threads = append(threads, t)
+		known := earlier[th.ID]
+		if i == 0 || known == nil || known.thread != th {
+			known = &sourceThread{thread: th}
+			s.threads.news = append(s.threads.news, th)
+		}
+		known.tid, known.pending = r.idAt(s.engine.level), r.Pending
+		s.threads.byID[th.ID], s.threads.byAddress[r.Address] = known, known
+		s.threads.all = append(s.threads.all, known)
 	}
-	return s.putNow(threads)
+	var ended []int
+	for id, th := range earlier {
+		if s.threads.byID[id] != th && th.tid != s.pid {
+			ended = append(ended, id)
+		}
+	}
+	return s.put(ended)
 }
+
+// hadMemoryOf reports whether a thread's rseq area is among this round's areas. A thread that is newer waits for the next.
+func (s *Source) hadMemoryOf(r *threadRecord) bool {
+	if r.Rseq.Address == 0 {
+		return true
+	}
+	areas, _ := s.listAreas() // The survey has met any failure.
+	i := sort.Search(len(areas), func(i int) bool { return areas[i].End > r.Rseq.Address })
+	return i < len(areas) && areas[i].Start <= r.Rseq.Address && areas[i].Flags&unix.PROT_WRITE != 0 && areas[i].File.Open == 0
+}
+
+func (endedKind) receive(t *Standby) error {
+	var ended []int
+	if err := t.get(&ended); err != nil {
+		return err
+	}
+	for _, id := range ended {
+		th := t.threads[id]
+		if th == nil {
+			return fmt.Errorf("the stream ends thread %d, which the standby lacks", id)
+		}
+		if err := th.recall(); err != nil {
+			return err
+		}
+		if err := t.stub.exit(th.tid); err != nil {
+			return err
+		}
+		delete(t.threads, id)
+		delete(t.tids, id)
+		if err := t.rseqs.remove(t, th.Rseq); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A standbyThread is one that stands for a thread of the source's.
+type standbyThread struct {
+	thread
+	tid int
+	// general is nil until it has been sent, and hasGeneral says that the thread has been given it.
+	general    *generalState
+	hasGeneral bool
+}
+
+// threadKind starts the new threads, and gives the first thread its credentials.
+//
+// If the source has given up privileges, the first thread does so at once, so that it opens files as the source did.
+// Another thread then stays as the founder until the freeze, for whatever the source did before that.
+type threadKind struct{}
+
+func (threadKind) send(s *Source) error { return s.putNow(s.threads.news) }
 
 // hasEnded reports whether a record may have been read as its thread was taken apart.
 func (s *Source) hasEnded(r *threadRecord) bool {
@@ -146,7 +237,7 @@ func (s *Source) hasEnded(r *threadRecord) bool {
 	return err != nil || now.Flags&exiting != 0
 }
 
-func (s *Source) checkThread(r *threadRecord) error {
+func (s *Source) checkThread(r, first *threadRecord) error {
 	switch word := s.engine.landlockWord; {
 	case r.Level >= mostLevels:
 		return refuse("it is %d PID namespaces deep", r.Level)
@@ -154,21 +245,21 @@ func (s *Source) checkThread(r *threadRecord) error {
 		return refuse("thread %d has a child", r.ownID())
 	case word >= 0 && r.Security[word] != 0:
 		return refuse("thread %d is in a Landlock domain", r.ownID())
-	case r.Shared != s.threads[0].Shared:
-		return refuse("thread %d has its own %s", r.ownID(), difference(r.Shared, s.threads[0].Shared))
+	case r.Shared != first.Shared:
+		return refuse("thread %d has its own %s", r.ownID(), difference(r.Shared, first.Shared))
 	}
 	return nil
 }
 
-func (k *threadKind) receive(t *Standby) error {
-	t.threads = nil
-	if err := t.get(&t.threads); err != nil {
+func (threadKind) receive(t *Standby) error {
+	var news []thread
+	if err := t.get(&news); err != nil {
 		return err
 	}
-	if len(t.threads) == 0 || t.threads[0].ID != t.ownPID {
+	if len(news) == 0 || news[0].ID != t.ownPID {
 		return errors.New("the first thread is not first in the stream")
 	}
-	if k.made == nil {
+	if t.threads == nil {
 		record, err := readOne[threadRecord](t.engine.threads, t.pid)
 		if err != nil {
 			return err
@@ -176,49 +267,34 @@ func (k *threadKind) receive(t *Standby) error {
 		if t.fresh, err = t.engine.describeThread(&record); err != nil {
 			return err
 		}
-		t.credentials = t.fresh.Credentials
+		t.credentials, t.threads = t.fresh.Credentials, map[int]*standbyThread{}
 	}
-	if err := changeCredentials(t); err != nil {
-		return err
-	}
-	wanted := make(map[int]thread, len(t.threads))
-	var added []thread
-	for i, th := range t.threads {
+	for _, th := range news {
 		if name := difference(th.Fixed, t.fresh.Fixed); name != "" {
 			return refuse("thread %d has changed its %s", th.ID, name)
 		}
 		if (th.Settings.PrivilegeFlags^t.fresh.Settings.PrivilegeFlags)&^noNewPrivileges != 0 {
 			return refuse("thread %d has changed its barriers to speculation", th.ID)
 		}
-		if i == 0 {
-			continue
-		}
-		wanted[th.ID] = th
-		if k.made[th.ID] != th {
-			added = append(added, th)
-		}
 	}
-	for id, th := range k.made {
-		if wanted[id] == th {
-			continue
-		}
-		if err := t.stub.exit(t.tids[id]); err != nil {
-			return err
-		}
-		delete(t.tids, id)
+	t.threads[t.ownPID] = &standbyThread{thread: news[0], tid: t.pid}
+	if err := changeCredentials(t, news); err != nil {
+		return err
 	}
-	k.made = wanted
-	return startThreads(t, added)
+	if err := permitTiles(t, news); err != nil {
+		return err
+	}
+	return startThreads(t, news[1:])
 }
 
 // changeCredentials gives the standby's first thread those of the source's.
-func changeCredentials(t *Standby) error {
-	wanted := t.threads[0].Credentials
+func changeCredentials(t *Standby, news []thread) error {
+	wanted := news[0].Credentials
 	if wanted == t.credentials {
 		return nil
 	}
 	if t.founder == t.pid {
-		id := spareID(t.threads)
+		id := spareID(t, news)
 		if err := cloneThreads(t, t.pid, &t.credentials, []int{id}); err != nil {
 			return err
 		}
@@ -230,10 +306,10 @@ func changeCredentials(t *Standby) error {
 }
 
 // spareID returns one that no thread has, and that every host allows. If a thread takes it later, the move is refused.
-func spareID(threads []thread) int {
+func spareID(t *Standby, news []thread) int {
 	const smallestLimit = 32768 // This is PID_MAX_DEFAULT.
 	id := smallestLimit - 1
-	for slices.ContainsFunc(threads, func(th thread) bool { return th.ID == id }) {
+	for t.threads[id] != nil || slices.ContainsFunc(news, func(th thread) bool { return th.ID == id }) {
 		id--
 	}
 	return id
@@ -260,16 +336,22 @@ func startThreads(t *Standby, added []thread) error {
 	}
 	for _, th := range added {
 		tid := t.tids[th.ID]
-		if err := th.schedule(tid, &t.fresh); err != nil {
-			return err
-		}
-		th.Settings.apply(t.stub, &t.fresh.Settings)
-		th.Credentials.apply(t.stub, &t.fresh.Credentials)
-		if err := t.stub.start(tid); err != nil {
+		t.threads[th.ID] = &standbyThread{thread: th, tid: tid}
+		if err := errors.Join(th.schedule(tid, &t.fresh), th.Tiles.touch(t.stub, tid)); err != nil {
 			return err
 		}
 	}
-	return t.stub.finish()
+	return t.rseqs.add(t, added, func() error {
+		for _, th := range added {
+			th.Settings.apply(t.stub, &t.fresh.Settings)
+			th.Credentials.apply(t.stub, &t.fresh.Credentials)
+			th.Rseq.register(t.stub)
+			if err := t.stub.start(t.tids[th.ID]); err != nil {
+				return err
+			}
+		}
+		return t.stub.finish()
+	})
 }
 
 // apply adds the calls by which a thread that has the standby's first settings takes its own.
@@ -311,10 +393,11 @@ func (leaderKind) receive(t *Standby) error {
 		delete(t.tids, t.founderID)
 		t.founder = t.pid
 	}
-	if err := t.threads[0].schedule(t.pid, &t.fresh); err != nil {
+	first := t.threads[t.ownPID]
+	if err := errors.Join(first.schedule(t.pid, &t.fresh), first.Tiles.touch(t.stub, t.pid)); err != nil {
 		return err
 	}
-	t.threads[0].Settings.apply(t.stub, &t.fresh.Settings)
+	first.Settings.apply(t.stub, &t.fresh.Settings)
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, t.process.Dumpable) // Each change of credentials has reset it.
 	return t.stub.run(t.pid)
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/trace"
 )
 
 // A vdso is the kernel's code in a process, with the areas of data beside it. The process holds addresses in that code, so
@@ -66,6 +68,11 @@ func readVDSO(pid int) (v vdso, instruction uint64, err error) {
 		return v, 0, refuse("it has no vDSO that makes a system call")
 	}
 	return v, instruction, nil
+}
+
+func (v *vdso) code() trace.Code {
+	a := v.Areas[slices.IndexFunc(v.Areas, func(a vdsoArea) bool { return a.Name == "[vdso]" })]
+	return trace.Code{Start: v.Start + a.Offset, End: v.Start + a.Offset + a.Size}
 }
 
 func (v *vdso) canStandFor(source vdso) error {

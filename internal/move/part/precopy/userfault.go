@@ -27,11 +27,7 @@ const userfaultFlags = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY, which needs no
 
 // openUserfault returns one for a process, which only that can open.
 func openUserfault(pid int) (*userfault, error) {
-	return startUserfault(trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags))
-}
-
-// startUserfault takes the result of opening one.
-func startUserfault(file *os.File, err error) (*userfault, error) {
+	file, err := trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags)
 	u := &userfault{File: file}
 	if err == nil {
 		err = u.begin()

@@ -4,10 +4,6 @@ import (
 	"context"
 	"os"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/linux/trace"
 )
 
 // Writes tells which of a process's private pages a copy lacks. It is the tracking of a [Source], for a caller that keeps
@@ -46,7 +42,7 @@ func FollowWrites(pid int) (*Writes, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.faults, err = startUserfault(trace.OpenInRepeating(pid, unix.SYS_USERFAULTFD, userfaultFlags))
+	t.faults, err = openUserfault(pid)
 	if err != nil {
 		t.close()
 		return nil, err

@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <grp.h>
+#include <linux/futex.h>
 #include <linux/membarrier.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -237,6 +238,119 @@ static void direct_reads(void) {
 	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/exe", O_RDONLY | O_DIRECT) < 0) unsupported();
 }
 
+static void divided_area(void) {
+	enum { size = 48 * page };
+	char *area = mmap(0, size, RW, anonymous, -1, 0);
+	memset(area, 7, size);
+	for (;;) {
+		CHECK(!mprotect(area + 16 * page, 8 * page, PROT_NONE) && !mprotect(area + 24 * page, 8 * page, PROT_READ));
+		await_question();
+		CHECK(!mprotect(area, size, RW) && area[16 * page] == 7 && area[24 * page] == 7);
+		CHECK((area = mremap(area, size, size + page, MREMAP_MAYMOVE)) != MAP_FAILED && !munmap(area + size, page));
+	}
+}
+
+static long now(void) {
+	struct timespec t;
+	clock_gettime(CLOCK_MONOTONIC, &t);
+	return t.tv_sec * 1000000000 + t.tv_nsec;
+}
+
+enum { wait_seconds = 1000, wait_kinds = 4 };
+
+static void *wait_long(void *argument) {
+	long how = (long)argument;
+	struct timespec timeout = {wait_seconds};
+	if (how == 0) syscall(SYS_nanosleep, &timeout, 0);
+	if (how == 1) clock_nanosleep(CLOCK_BOOTTIME, 0, &timeout, 0);
+	if (how == 2) poll(0, 0, wait_seconds * 1000);
+	if (how == 3) syscall(SYS_futex, &(int){0}, FUTEX_WAIT_PRIVATE, 0, &timeout);
+	CHECK(!"a wait has ended");
+}
+
+// The test reads the deadlines from the kernel.
+static void timed_waits(void) {
+	for (long how = 0; how < wait_kinds; how++) CHECK(!pthread_create(&(pthread_t){0}, 0, wait_long, (void *)how));
+	FOR_EACH_QUESTION {}
+}
+
+static void *read_clock(void *unused) {
+	for (;;) now();
+}
+
+static void clock_reader(void) {
+	CHECK(!pthread_create(&(pthread_t){0}, 0, read_clock, 0));
+	FOR_EACH_QUESTION {}
+}
+
+static sigset_t only(int signal) {
+	sigset_t set;
+	sigemptyset(&set);
+	sigaddset(&set, signal);
+	return set;
+}
+
+// It sleeps with patterns in its vector registers, which must be there when it wakes. The futex is a count of wakings.
+static volatile int wakings;
+static void keep_vectors(void) {
+	for (int seen = wakings, result; wakings == seen;) {
+		long pattern[4] = {gettid(), seen, ~seen, 7}, back[4];
+		unsigned control = 0x1f80 | (seen & 3) << 13, control_back, usual = 0x1f80;
+		register long no_timeout asm("r10") = 0;
+		asm volatile("vmovdqu %[pattern], %%ymm9; ldmxcsr %[control]; syscall; vmovdqu %%ymm9, %[back]; stmxcsr %[control_back]; ldmxcsr %[usual]"
+			: "=a"(result), [back] "=m"(back), [control_back] "=m"(control_back)
+			: "0"(SYS_futex), "D"(&wakings), "S"(FUTEX_WAIT_PRIVATE), "d"(seen), "r"(no_timeout), [pattern] "m"(pattern), [control] "m"(control), [usual] "m"(usual)
+			: "rcx", "r11", "xmm9", "memory");
+		CHECK(!memcmp(pattern, back, sizeof back) && control == control_back);
+	}
+}
+
+// Each sleeper must also learn its processor from this host's kernel, and have its own mask.
+static void *sleep_and_check(void *done) {
+	for (sigset_t mask = only(SIGRTMIN + gettid() % 8), has; !pthread_sigmask(SIG_SETMASK, &mask, 0); sem_post(done)) {
+		keep_vectors();
+		int agree = 0;
+		for (unsigned tries = 0, processor; tries < 9 && !agree; tries++) agree = !syscall(SYS_getcpu, &processor, 0) && processor == sched_getcpu();
+		CHECK(agree);
+		CHECK(!pthread_sigmask(SIG_SETMASK, 0, &has) && !memcmp(&has, &mask, 8));
+	}
+}
+
+static void sleeping_threads(void) {
+	enum { sleepers = 12 };
+	static sem_t done;
+	for (int i = 0; i < sleepers; i++) CHECK(!pthread_create(&(pthread_t){0}, 0, sleep_and_check, &done));
+	FOR_EACH_QUESTION {
+		wakings++;
+		for (long woken = syscall(SYS_futex, &wakings, FUTEX_WAKE_PRIVATE, sleepers); woken > 0; woken--) sem_wait(&done);
+	}
+}
+
+static volatile int frame_has_tiles;
+static void look_at_frame(int signal, siginfo_t *info, void *context) {
+	enum { features_at = 472, tile_data = 18 };
+	frame_has_tiles = *(uint64_t *)((char *)((ucontext_t *)context)->uc_mcontext.fpregs + features_at) >> tile_data & 1;
+}
+
+static void use_tiles(void) {
+	static const char shape[64] = {[0] = 1, [16] = 4, [48] = 1};
+	asm volatile("ldtilecfg %0; tilezero %%tmm0; tilerelease" : : "m"(shape));
+}
+
+static void check_tiles(void) { CHECK(!raise(SIGUSR1) && frame_has_tiles); }
+
+static void tiles(void) {
+	enum { request_permission = 0x1023, tile_data = 18 };
+	if (syscall(SYS_arch_prctl, request_permission, tile_data)) unsupported();
+	CHECK(!sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = look_at_frame, .sa_flags = SA_SIGINFO}, 0));
+	struct worker *used = new_worker(), *unused = new_worker();
+	run(used, use_tiles);
+	FOR_EACH_QUESTION {
+		run(used, check_tiles);
+		if (count == 3) run(unused, use_tiles);
+	}
+}
+
 int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
@@ -254,5 +368,10 @@ int main(int argc, char **argv) {
 	KIND(mapped_locks);
 	KIND(dropped_pages);
 	KIND(direct_reads);
+	KIND(divided_area);
+	KIND(timed_waits);
+	KIND(clock_reader);
+	KIND(sleeping_threads);
+	KIND(tiles);
 	abort();
 }

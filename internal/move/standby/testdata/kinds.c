@@ -53,7 +53,7 @@ static void *wait_long(void *how) {
 	switch ((long)how % 4) {
 	case 0: nanosleep(&(struct timespec){900}, 0); break;
 	case 1: poll(0, 0, 900000); break;
-	case 2: epoll_wait(fd, &(struct epoll_event){0}, 1, 900000); break;
+	case 2: epoll_wait(fd, &(struct epoll_event){0}, 1, -1); break;
 	case 3: pthread_cond_timedwait(&never, &lock, &(struct timespec){time(0) + 900});
 	}
 	failed_waits++;
