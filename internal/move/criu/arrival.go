@@ -198,6 +198,9 @@ func (m *member) restore(images Images) error {
 	if err := cmp.Or(err, failure); err != nil {
 		return err
 	}
+	if err := restoreMountFlags(int(a.root), images); err != nil {
+		return err
+	}
 	return a.imposeQuota()
 }
 

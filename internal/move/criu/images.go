@@ -108,6 +108,19 @@ func readEntries(path string, first proto.Message) (magic []byte, others [][]byt
 	return image[:magicSize:magicSize], others[1:], nil
 }
 
+func readAllEntries[T any, P interface {
+	*T
+	proto.Message
+}](path string) ([]P, error) {
+	all := []P{new(T)}
+	_, others, err := readEntries(path, all[0])
+	for i := 0; i < len(others) && err == nil; i++ {
+		all = append(all, new(T))
+		err = proto.Unmarshal(others[i], all[i+1])
+	}
+	return all, err
+}
+
 // editEntries lets edit change each of an image's.
 func editEntries[T any, P interface {
 	*T
