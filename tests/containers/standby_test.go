@@ -2,6 +2,7 @@ package containers
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -126,4 +127,23 @@ func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testi
 
 func TestARuncContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {
 	killAtEveryStep(t, runtimes["runc"], live, withStandbys)
+}
+
+func TestAStandbyGetsALargeTmpfs(t *testing.T) {
+	s := newContainerdSite(t, withStandbys)
+	id := s.a.attach()
+	s.a.ctrRun("web", s.command(), "--mount", "type=tmpfs,src=cache,dst=/cache,options=nosuid:size=9m:nr_inodes=999:mode=750")
+	sh := s.dial(id, 7)
+	sh.do("for dir in /cache /dev/shm; do dd if=/dev/urandom of=$dir/large bs=1M count=6 2>/dev/null; done; cd /cache; ln large twin; exec 5>>large", "")
+	const look = `$(busybox stat -c '%N %a %h' . *; busybox md5sum twin /dev/shm/large; busybox sort /proc/mounts | busybox grep -E " (/cache|/dev/shm) ")`
+	for _, to := range []*machine{s.b, s.a} {
+		before := sh.do("echo more >&5", look)
+		s.moveBy(client.Standby, id, to)
+		s.equal("its mounts and their files", sh.ask(look), before)
+		if metrics := to.run("ctr", "task", "metrics", "web"); !regexp.MustCompile(`memory.usage(_in_bytes)? +\d{8}`).MatchString(metrics) {
+			t.Errorf("its 12 MiB of files are not charged to it:\n%s", metrics)
+		}
+		_, _ = s.a.try("ip", "netns", "delete", "web") // which only the first source has
+		s.other(to).awaitEmpty()
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
@@ -46,7 +47,8 @@ func (c *Container) standbySource(tree Tree) (standbySource, error) {
 	}
 	l := &leavingContainer{container: c, member: m}
 	l.holdOnce = sync.OnceValue(l.freeze)
-	if l.surroundings, err = openSurroundings(m.root, m.bindPoints()); err != nil {
+	isLarge := func(m *mountinfo.Info, place int) bool { return !fitsFreeze(m, place) }
+	if l.surroundings, err = openSurroundings(m.root, m.bindPoints(), isLarge); err != nil {
 		return nil, fmt.Errorf("a standby cannot carry container %s: %w", m.ID, err)
 	}
 	return l, nil
@@ -90,6 +92,7 @@ func (l *leavingContainer) streams() (names [3]string) {
 func (l *leavingContainer) begin() error {
 	l.dismiss()
 	l.byStandby = true
+	l.Tmpfs, l.surroundings.large = l.surroundings.large, nil
 	threads, err := hiddenThreads(l.root)
 	if err != nil {
 		return err
@@ -168,6 +171,11 @@ func (a *arrivingContainer) launch(id standby.Identity) (int, error) {
 		return 0, err
 	}
 	stamp.At("target: created")
+	for _, t := range a.Tmpfs {
+		if err := inMounts(a.root, t.replaceEmpty); err != nil {
+			return 0, fmt.Errorf("give the standby its tmpfs %s: %w", t.Point, err)
+		}
+	}
 	if err := a.catchExec(); err != nil {
 		return 0, fmt.Errorf("start the standby's container: %w", err)
 	}
@@ -233,7 +241,7 @@ func (a *arrivingContainer) launched(ctx context.Context) error {
 
 func (a *arrivingContainer) arrange(s surroundings) (err error) {
 	if a.surroundings == nil {
-		if a.surroundings, err = newSurroundingsWriter(a.root, a.bindPoints()); err != nil {
+		if a.surroundings, err = newSurroundingsWriter(a.root, a.bindPoints(), a.Tmpfs); err != nil {
 			return err
 		}
 	}
@@ -248,6 +256,11 @@ func (a *arrivingContainer) hold() error {
 	}
 	a.charger.end()
 	a.podCharger.end()
+	for _, t := range a.Tmpfs {
+		if err := t.imposeLimits(); err != nil {
+			return fmt.Errorf("limit the standby's tmpfs %s: %w", t.Point, err)
+		}
+	}
 	if err := a.imposeQuota(); err != nil {
 		return err
 	}

@@ -58,12 +58,15 @@ type surroundingsReader struct {
 	fixed  []string
 	// tops has a copy of each tmpfs that shows what other mounts hide.
 	tops map[string]*os.File
+	// large has those that the carrier of files must take instead.
+	large []largeTmpfs
 	// last is all that the last read has found.
 	last surroundings
 }
 
-// openSurroundings takes the container's first process, and the mount points of the machine's paths.
-func openSurroundings(pid int, binds []string) (_ *surroundingsReader, err error) {
+// openSurroundings takes the container's first process, and the mount points of the machine's paths. isLarge is given each
+// tmpfs, which is open at place.
+func openSurroundings(pid int, binds []string, isLarge func(m *mountinfo.Info, place int) bool) (_ *surroundingsReader, err error) {
 	r := &surroundingsReader{tops: map[string]*os.File{}}
 	defer func() {
 		if err != nil {
@@ -91,7 +94,7 @@ func openSurroundings(pid int, binds []string) (_ *surroundingsReader, err error
 	if err := r.inside(0, r.noteIPC); err != nil {
 		return nil, err
 	}
-	if err := r.inside(unix.CLONE_NEWNS, func() error { return r.noteMounts(mounts, binds) }); err != nil {
+	if err := r.inside(unix.CLONE_NEWNS, func() error { return r.noteMounts(mounts, binds, isLarge) }); err != nil {
 		return nil, err
 	}
 	slices.Sort(r.fixed)
@@ -137,7 +140,7 @@ func (r *surroundingsReader) noteIPC() error {
 // kernelsViews are the types of file system that show the kernel's state, and keep none of their own. POSIX queues are refused.
 var kernelsViews = strings.Fields("proc sysfs cgroup cgroup2 devpts mqueue")
 
-func (r *surroundingsReader) noteMounts(mounts []*mountinfo.Info, binds []string) error {
+func (r *surroundingsReader) noteMounts(mounts []*mountinfo.Info, binds []string, isLarge func(*mountinfo.Info, int) bool) error {
 	for _, m := range mounts {
 		flags := slices.DeleteFunc(strings.Split(m.Options, ","), func(flag string) bool { return strings.HasSuffix(flag, "atime") })
 		fact := fmt.Sprintf("the mount %s (%s)", m.Mountpoint, strings.Join(flags, ","))
@@ -148,9 +151,11 @@ func (r *surroundingsReader) noteMounts(mounts []*mountinfo.Info, binds []string
 		case slices.Contains(kernelsViews, m.FSType):
 			fact += " of " + m.FSType
 		case isPlainTmpfs(m, mounts, nil):
-			fact += " of tmpfs with " + m.VFSOptions
-			if err := r.openTop(m); err != nil {
-				return fmt.Errorf("open its tmpfs %s: %w", m.Mountpoint, err)
+			if err := r.openTmpfs(m, mounts, isLarge); err != nil {
+				return fmt.Errorf("its tmpfs %s: %w", m.Mountpoint, err)
+			}
+			if r.tops[m.Mountpoint] != nil {
+				fact += " of tmpfs with " + m.VFSOptions
 			}
 		default:
 			return fmt.Errorf("it has %s of %s", fact, m.FSType)
@@ -160,14 +165,22 @@ func (r *surroundingsReader) noteMounts(mounts []*mountinfo.Info, binds []string
 	return nil
 }
 
-func (r *surroundingsReader) openTop(m *mountinfo.Info) error {
+func (r *surroundingsReader) openTmpfs(m *mountinfo.Info, all []*mountinfo.Info, isLarge func(*mountinfo.Info, int) bool) error {
 	place, err := openMount(m)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = unix.Close(place) }()
+	large := isLarge(m, place)
+	if large && (strings.HasPrefix(m.Options, "ro") || slices.ContainsFunc(all, func(other *mountinfo.Info) bool { return other.Parent == m.ID })) {
+		return errors.New("it is large or unusual, and is read-only or has mounts in it")
+	}
 	top, err := uncover(place)
-	if err == nil {
+	switch {
+	case err != nil:
+	case large:
+		r.large = append(r.large, newLargeTmpfs(m, top))
+	default:
 		r.tops[m.Mountpoint] = os.NewFile(uintptr(top), m.Mountpoint)
 	}
 	return err
@@ -218,7 +231,7 @@ func (r *surroundingsReader) readInside(s *surroundings) error {
 	for point, top := range r.tops {
 		root, err := readNode(int(top.Fd()), ".", new(int64(smallTmpfs)))
 		if err != nil {
-			return fmt.Errorf("its tmpfs %s is large or unusual: %w", point, err)
+			return fmt.Errorf("its tmpfs %s has become large or unusual: %w", point, err)
 		}
 		s.Tmpfs[point] = root
 	}
@@ -244,6 +257,9 @@ func (r *surroundingsReader) close() {
 	for _, top := range r.tops {
 		_ = top.Close()
 	}
+	for _, t := range r.large {
+		_ = t.top.Close()
+	}
 }
 
 // A surroundingsWriter brings a standby's into line with its source's.
@@ -252,8 +268,10 @@ type surroundingsWriter struct {
 	has surroundings
 }
 
-func newSurroundingsWriter(pid int, binds []string) (*surroundingsWriter, error) {
-	r, err := openSurroundings(pid, binds)
+func newSurroundingsWriter(pid int, binds []string, large []largeTmpfs) (*surroundingsWriter, error) {
+	r, err := openSurroundings(pid, binds, func(m *mountinfo.Info, _ int) bool {
+		return slices.ContainsFunc(large, func(t largeTmpfs) bool { return t.Point == m.Mountpoint })
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ type largeTmpfs struct {
 	Device  uint64 `json:"device"`
 	Source  string `json:"source"`
 	Options string `json:"options"`
+	// Point is where the container has it.
+	Point string `json:"point,omitempty"`
 	// top is a mount of it that is in no namespace.
 	top *os.File
 }
@@ -45,16 +47,27 @@ func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) 
 			return
 		}
 		defer func() { _ = unix.Close(place) }()
-		if !isLargeTmpfs(place) {
-			if root, err := readTmpfs(m); err == nil && !root.hasSocket() {
-				return
-			}
+		if fitsFreeze(m, place) {
+			return
 		}
 		if top, err := uncover(place); err == nil {
-			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, os.NewFile(uintptr(top), m.Mountpoint)})
+			all = append(all, newLargeTmpfs(m, top))
 		}
 	})
 	return all, err
+}
+
+// fitsFreeze reports whether a tmpfs of the calling thread's, which is open at place, need not be copied ahead.
+func fitsFreeze(m *mountinfo.Info, place int) bool {
+	if isLargeTmpfs(place) {
+		return false
+	}
+	root, err := readTmpfs(m)
+	return err == nil && !root.hasSocket()
+}
+
+func newLargeTmpfs(m *mountinfo.Info, top int) largeTmpfs {
+	return largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, m.Mountpoint, os.NewFile(uintptr(top), m.Mountpoint)}
 }
 
 // create makes the target's. It gets its limits later, since a round may add to it before it takes away.
@@ -91,6 +104,8 @@ func (t largeTmpfs) mount(path string) error {
 	} else if err := unix.MoveMount(int(t.top.Fd()), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 		return os.NewSyscallError("move_mount", err)
 	}
-	const defaultSize = "size=50%,"
-	return os.NewSyscallError("mount", unix.Mount("", path, "", unix.MS_REMOUNT, defaultSize+t.Options))
+	return os.NewSyscallError("mount", unix.Mount("", path, "", unix.MS_REMOUNT, defaultTmpfsSize+t.Options))
 }
+
+// defaultTmpfsSize comes before a source's options, which leave it out.
+const defaultTmpfsSize = "size=50%,"

@@ -30,6 +30,7 @@ const recordsDir = "/run/perch-runc/containers"
 const (
 	recordName   = "record.json"
 	waitingName  = "waiting"  // exists until a container that has arrived may run
+	standbyName  = "standby"  // exists if it arrives as a standby, which runc knows long before it is whole
 	deletingName = "deleting" // exists once its runtime has asked for that
 	standInName  = "stand-in" // which that process locks
 	ordersName   = "orders"   // its socket

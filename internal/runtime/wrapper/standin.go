@@ -45,7 +45,8 @@ type Order struct {
 	Env  []string `json:"env"`
 	// Network is the path of the network namespace that a restore runs in.
 	Network string `json:"network,omitempty"`
-	// Clocks are the offsets of a time namespace for a container that is created, as the file timens_offsets takes them.
+	// Clocks is set for a container that is created as a standby. It has the offsets of its time namespace, as the file
+	// timens_offsets takes them.
 	Clocks string `json:"clocks,omitempty"`
 	// Line is a restore's way from CRIU to the caller, which runc must not outlive. The stand-in takes it by LineFD.
 	Line   *os.File `json:"-"`
@@ -274,6 +275,11 @@ func (r *Record) obey(from io.Reader) (root int, terminal relay, err error) {
 }
 
 func (r *Record) callRunc(o Order) error {
+	if o.Clocks != "" {
+		if err := os.WriteFile(r.path(standbyName), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	log := r.path("runc.log")
 	cmd := r.Runtime.Detached(log, r.ID, r.Dir(), r.path(rootName), o.Args)
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, os.Stdin, os.Stdout, os.Stderr

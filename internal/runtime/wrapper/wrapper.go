@@ -241,7 +241,7 @@ func bypassStandIn(config *specs.Spec, bundle string) error {
 }
 
 func (c call) answerForStandIn(r *Record) error {
-	if r.Root() != 0 { // it has been restored, so runc knows it
+	if r.Root() != 0 && !r.has(standbyName) { // it has been restored, so runc knows it
 		for began := time.Now(); c.verb == "exec" && r.Waiting(); time.Sleep(5 * time.Millisecond) {
 			if time.Since(began) > arrivalPatience {
 				return errWaiting
