@@ -1,6 +1,6 @@
 # A standby on the target
 
-**State: the engine for one process, `internal/move/standby`, is written but not merged, and nothing calls it.** Its random test found a wrong page too late for the fix to be soaked before the release (see "What failed"). There is no switch, since it is not wired in. It must not carry a real task before the list under "What is wrong today" is empty. It has run on one machine, with Linux 7.3.
+**State: wired into moves of containers, behind `PERCH_ENGINE=standby`.** "How it is wired in" has that design and its figures. It has run on one machine, with Linux 7.3.
 
 ## The problem
 
@@ -97,26 +97,36 @@ POSIX timers and `setitimer`, signalfd, pipes to other processes (which a contai
 
 The tests lack: a mover killed at random instants outside the freeze, the target's mover killed, IPv4 connections, two kernels, and two machines. Only a benchmark has a hard writer, and nothing checks that the throttle is what lets it converge.
 
-## How to wire it in
+## How it is wired in
 
-**The mover.** Open one `Engine` in the resident mover, on first use. A host on which `Open` fails, or a cluster with a 0.6 agent, uses CRIU. The mover's preface must name the engine, under the cluster's version.
+The code is `internal/move/criu/{engine,standby_*,surroundings,outskirts}.go`. The standby is a second way through the same `Pipeline`, so the checks, the files, the rounds' pace and throttle, and the takeover from a dead mover are shared.
 
-**The source,** in place of the CRIU pipeline's steps:
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| When the engine is chosen | After CRIU's checks, by a first round into nothing (`Engine.Check`). A dry run makes the same call. | Trying, and falling back. Most refusals last, such as a child, and would each cost a copy of the files. |
+| A later refusal | The attempt aborts with the cause `fallback`. The source's mover notes why, and the store begins the request's move again. A drain tries again by itself. | Going on within the attempt. The target would need a way to answer, and a second order for its stand-in. A refusal in the freeze would leave CRIU all the memory to dump, or need the agents' protocol to go from frozen back to copying. An abort is the path that every script already tests. |
+| How long a refusal is remembered | As long as that copy. | For the task's life. A refusal may be one target's, as a vDSO is. |
+| "Caught up" | The target's `PrepareRestore` returns only when the engine has applied every round and asks for more. The agents already wait for that. | A message from the target. It would add only that the rounds go on meanwhile. |
+| What keeps the source stopped if its mover dies | The container's freezer, behind ptrace, set beside the last round. The next mover finds runc's state paused, and thaws it. | The brake's `SIGSTOP`. Its `SIGCONT` can be seen, and it wakes every thread twice. |
+| What keeps the finished copy | The same freezer. The tracer lets go before the target says "restored", and `Resume` only thaws. | Staying its tracer until the release. The mover's death would then kill a copy that may be the last. |
+| How the standby starts | `runc create` through the stand-in, with the source's program as the command. The mover attaches to `runc init` with `PTRACE_O_EXITKILL` before `runc start`, so that program can never run afresh. | `timeOffsets` in the configuration, which runc 1.1 lacks. The stand-in's thread makes the time namespace, and the mover mends the start time in runc's state. |
+| Mounts, and IPC's settings | Compared before the rounds. In the freeze one `poll` of `mountinfo` says that nothing has changed. | Carrying them. A container that has changed them is rare, and CRIU takes it. |
+| A small tmpfs, and the host's name | Sent before the rounds, and again in the freeze only if they have changed. | |
+| A large tmpfs | It arrives with the files, and takes the place of runc's empty one before the exec. | A bind mount in the configuration. runc would remember it, and mislead a later dump. |
+| Routes, network settings, limits, strangers in the namespace | Read at the task's turn, beside the last rounds, unless it has `CAP_NET_ADMIN` or a firewall. Stopping a task does not stop its operator, so the freeze was never exact for these. They are read again if the freeze comes over 100 ms later. | In the freeze, where they took 4 ms at the source and 1.6 at the target. |
 
-1. Make that pipeline's checks first. A tree of more than one process goes to CRIU.
-2. `NewSource` and `Converge` write where the rounds of `precopy` do now, beside those of `part/files`. The engine needs an ordered stream of its own, so frame it within the move's.
-3. Once the agent holds the packets, call `Freeze`. The last round of `part/files` must be read after the threads have stopped, and be applied before the kind "descriptors". So make it a kind in the list, just before that one.
-4. Before the state is declared complete, and in `BeforeRepair`, put the task under the guard that the CRIU path has against a mover's death, so that it stays stopped and its sockets are mended. The study found that freezing the cgroup behind ptrace did this in 100 tries of 100.
-5. Moved: `Kill`, then `Close`. Aborted: `Close`.
-6. A `Refusal` from either end aborts this attempt, and the same move starts again with CRIU. `Close` must come first, since an area can have only one userfaultfd. Remember the refusal for the task, and show it in the dry run, which needs only a first round into `io.Discard` without its pages.
+A client's longest wait in ms, for redis under containerd through the real agents: `BenchmarkStall`, on four cores of a machine whose other cores were busy. Each row is one run, and adds to the one above.
 
-**The target.** `Receive` replaces the restore, and `Release` the resumption. Today's last checkpoint is CRIU's images. The stream could serve as one, if it is kept: replaying it builds the standby again, but for the clocks' check.
+| Change | Median | Worst |
+|---|---|---|
+| First wiring, without the witness (5 moves) | 23.6 | 26.4 |
+| Routes, settings, limits and strangers out of the freeze; unchanged surroundings not sent; a faster scan of pages (9 moves) | 11.3 | 16.5 |
 
-**A program.** The `Launcher` forks from the supervisor into the task's namespaces with `Identity.PID`, after `Identity.UnshareClocks`. Its output's descriptors need a new file type that keeps what the launcher gave; `start` closes them all now.
+What went wrong:
 
-**A container.** `perch-runc` calls `runc create` where it now starts a stand-in, with `Identity.Program` as the command and the offsets in the specification's `timeOffsets`. The `Launcher` seizes the waiting `runc init` with `PTRACE_O_TRACEEXEC`, and calls `runc start`. Its stop is then an exec event inside the call, so it must step once more before `start` injects anything. That process has the container's credentials, so three things change: threads get their ids from `ns_last_pid`, set by a helper in the PID namespace; `credentials.apply` does nothing where they are already equal; and limits are set from outside. The prototype did all of that under runc, but never under containerd.
-
-**TCP.** The engine restores only sockets that have descriptors. The agents go on carrying the rest (`tcpstate`): `Gather` follows `Freeze`, and `Unpack` comes between `Receive` and `Release`. The target's device must be paused from the last round on, since a restored socket may send at once.
+- The carrier of files took the standby for another container that uses the task's volumes, and refused every move that had one.
+- One move in five of a drain was refused because its source seemed to lack an IPC namespace. An older helper locked whichever thread it was on, and now and then left the mover's first thread in the container's.
+- A task that CRIU had moved was refused for its scheduler's slice, and then for lacking a session keyring. Both are carried now. It is still refused for the keep-alive times that CRIU sets.
 
 ## Speed, in order
 

@@ -194,7 +194,7 @@ func (p *LocalParent) RunRuntime(cmd *exec.Cmd, r RuntimeCall) error {
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = pipes[0], pipes[1], pipes[2]
 	if r.Network == "" {
-		err = runc.WithClocks(r.Clocks, cmd.Run)
+		err = runc.Default.WithClocks(r.ID, r.Clocks, cmd.Run)
 	} else {
 		err = runc.Restoring(r.Network, cmd.Run)
 	}

@@ -201,12 +201,8 @@ func (a *arrivingContainer) create(id standby.Identity) error {
 	if err := errors.Join(err, a.writeBundle()); err != nil { // which its next move reads
 		return err
 	}
-	// That runc had the container's clocks, by which it has noted when the first process started.
 	state, err := a.runtime.ReadState(a.ID)
 	if err != nil {
-		return err
-	}
-	if err := state.Retime(); err != nil {
 		return err
 	}
 	if a.freezer, err = newFreezer(state.FreezerDir()); err != nil {

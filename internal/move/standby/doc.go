@@ -1,6 +1,6 @@
 // Package standby moves one process without CRIU. It builds a stopped copy, the standby, on the target while the process
-// runs, so that the freeze is only one last round. Nothing in the product calls it yet: journal/standby.md says what it
-// lacks, and how it is to be wired in.
+// runs, so that the freeze is only one last round. Package criu's Pipeline calls it, and
+// journal/standby.md has its design.
 //
 // The steps are these:
 //
@@ -8,7 +8,7 @@
 //     One [Engine] serves any number of moves at once, in both directions.
 //  2. [Engine.NewSource] starts to track the process's writes, and sends a preface. [Engine.Receive] has a [Launcher] start
 //     the same program, empties that before its first instruction, and gives it a stub that makes listed system calls.
-//  3. [Source.Converge] makes rounds, and slows a process that writes faster than its link. In a round each kind of state
+//  3. The caller makes rounds, and throttles a process that writes faster than its link. In a round each kind of state
 //     in kinds.go sends its part, and the same kind applies it to the standby.
 //  4. [Source.Freeze] stops the threads as their tracer, and makes the last round, which adds descriptors, signals and
 //     registers. The target reads the standby back and compares, and then compares all that the two kernels hold of the

@@ -203,17 +203,22 @@ func Restoring(network string, f func() error) error {
 	})
 }
 
-// WithClocks runs f, which calls runc, on one thread. Unless offsets is empty, the container gets a time namespace with those,
-// which runc before 1.2 cannot make. [State.Retime] must then follow.
-func WithClocks(offsets string, f func() error) error {
-	return spare.Thread(func() error {
-		if offsets != "" {
-			if err := spare.UnshareClocks(offsets); err != nil {
-				return err
-			}
+// WithClocks runs f, which has runc create a container, on one thread. Unless offsets is empty, the container gets a time
+// namespace with those, which runc before 1.2 cannot make.
+func (r Runtime) WithClocks(id, offsets string, f func() error) error {
+	if offsets == "" {
+		return spare.Thread(f)
+	}
+	err := spare.Thread(func() error {
+		if err := spare.UnshareClocks(offsets); err != nil {
+			return err
 		}
 		return f()
 	})
+	if err != nil {
+		return err
+	}
+	return r.retime(id)
 }
 
 // ErrNotRunning says that a container got no signal, since it had ended or was paused.

@@ -73,8 +73,13 @@ func (s *State) Runtime() Runtime { return s.runtime }
 // FreezerDir returns the cgroup by which runc pauses the container.
 func (s *State) FreezerDir() string { return cmp.Or(s.Cgroups["freezer"], s.Cgroups[""]) }
 
-// Retime replaces the original's start time with the one that the caller reads, since runc knows the first process by that.
-func (s *State) Retime() error {
+// retime follows a runc that had other clocks than the caller. Later ones know the first process by its start time, and
+// would take the container for stopped.
+func (r Runtime) retime(id string) error {
+	s, err := r.ReadState(id)
+	if err != nil {
+		return err
+	}
 	process, err := procfs.NewProc(s.Pid)
 	if err != nil {
 		return err

@@ -285,7 +285,7 @@ func (r *Record) callRunc(o Order) error {
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // or it could finish after the container was removed
 	if o.Network == "" {
-		return runc.Explain(runc.WithClocks(o.Clocks, cmd.Run), log) // on one thread, whose end would be that signal
+		return runc.Explain(r.Runtime.WithClocks(r.ID, o.Clocks, cmd.Run), log) // on one thread, whose end would be that signal
 	}
 	caller, err := unix.PidfdOpen(o.Caller, 0)
 	if err != nil {

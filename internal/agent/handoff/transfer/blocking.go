@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"perch.example/perch/internal/wire"
 )
 
 var errStopped = errors.New("the agent has stopped")
@@ -101,7 +103,9 @@ func (w *writer) Write(p []byte) (n int, err error) {
 		part := p[n:min(len(p), n+cap(w.tail)-len(w.tail))]
 		w.tail, n = append(w.tail, part...), n+len(part)
 		w.offset += uint64(len(part))
-		if diverted := w.sender.extend(w.tail, len(part)); !diverted && len(w.tail) == cap(w.tail) {
+		diverted := w.sender.extend(w.tail, len(part))
+		endsChunk := n == len(p) && w.offset%wire.MaxChunk < uint64(len(part))
+		if !diverted && (len(w.tail) == cap(w.tail) || endsChunk && w.offset <= eagerBytes) {
 			err = w.visit(w.sender.wake)
 		}
 	}

@@ -164,7 +164,7 @@ func (r *Receiver) newBlock(from uint64) []byte {
 
 // readable reports whether the reader may have the first block.
 func (r *Receiver) readable() bool {
-	return len(r.blocks) > 1 || r.queued > 0 && (r.taken < r.pushed || r.complete())
+	return len(r.blocks) > 1 || r.queued > 0 && (r.taken < max(r.pushed, eagerBytes) || r.complete())
 }
 
 // offer gives the runtime the end of the stream, if that has come.

@@ -19,6 +19,8 @@ const (
 	maxBuffered = 4 << 20
 	// A block is what passes between a runtime's goroutine and the loop at a time.
 	firstBlockSize, blockSize = 8 << 10, 256 << 10
+	// A stream's first eagerBytes wait for no block to fill. They are all of a standby's last round, whose target works on each part as it comes.
+	eagerBytes = 1 << 20
 )
 
 // Sender is the source's end. Its methods belong to the loop.
