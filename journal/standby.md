@@ -105,7 +105,7 @@ The code is `internal/move/criu/{engine,standby_*,surroundings,outskirts}.go`. T
 |---|---|---|
 | When the engine is chosen | After CRIU's checks, by a first round into nothing (`Engine.Check`). A dry run makes the same call. | Trying, and falling back. Most refusals last, such as a child, and would each cost a copy of the files. |
 | A later refusal | The attempt aborts with the cause `fallback`. The source's mover notes why, and the store begins the request's move again. A drain tries again by itself. | Going on within the attempt. The target would need a way to answer, and a second order for its stand-in. A refusal in the freeze would leave CRIU all the memory to dump, or need the agents' protocol to go from frozen back to copying. An abort is the path that every script already tests. |
-| How long a refusal is remembered | As long as that copy. | For the task's life. A refusal may be one target's, as a vDSO is. |
+| How long a refusal is remembered | As long as that copy, and CRIU takes over at the second. | For the task's life: a refusal may be one target's, as a vDSO is. At the first: redis has a file of `/proc` open ten times a second, and one such freeze sent it to CRIU for good. |
 | "Caught up" | The target's `PrepareRestore` returns only when the engine has applied every round and asks for more. The agents already wait for that. | A message from the target. It would add only that the rounds go on meanwhile. |
 | What keeps the source stopped if its mover dies | The container's freezer, behind ptrace, set beside the last round. The next mover finds runc's state paused, and thaws it. | The brake's `SIGSTOP`. Its `SIGCONT` can be seen, and it wakes every thread twice. |
 | What keeps the finished copy | The same freezer. The tracer lets go before the target says "restored", and `Resume` only thaws. | Staying its tracer until the release. The mover's death would then kill a copy that may be the last. |

@@ -119,6 +119,11 @@ func measureStalls(b *testing.B, s *site, id addr.ID, c *counter) {
 	for to := s.b; b.Loop(); to = s.other(to) {
 		stalls = append(stalls, c.longestWait(func() error { return s.moveFirmly(id, to) }).Round(100*time.Microsecond))
 		c.askAll()
+		for _, change := range s.lastChanges(id, 3) {
+			if why := change.Detail + change.NotStandby; why != "" {
+				b.Log(change.Type, why)
+			}
+		}
 		_, _ = s.a.try("ip", "netns", "delete", "web") // which only containerd's first source has
 		s.other(to).awaitEmpty()
 	}

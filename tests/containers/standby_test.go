@@ -113,7 +113,7 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 			s.check(result())
 			sh.tally()
 			changes := s.lastChanges(id, 3)
-			s.equal("the first attempt's end", string(changes[0].Cause), string(client.Fallback))
+			s.equal("the earlier attempt's end", string(changes[0].Cause), string(client.Fallback))
 			if got := fmt.Sprint(changes[2].Engine, ": ", changes[2].NotStandby); !strings.HasPrefix(got, "criu") || !strings.Contains(got, c.reason) {
 				t.Errorf("it was carried by %q, want CRIU because of %q", got, c.reason)
 			}

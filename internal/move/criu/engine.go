@@ -53,15 +53,22 @@ type standbyHost interface {
 	isPrivileged() bool
 }
 
-// refusalNoteName names the note that says why a standby has failed to carry this copy. It ends with the copy, so a task
-// is given another try at its next host.
-const refusalNoteName = "refusal"
+// refusalNoteName names the note that says why standbys have failed to carry this copy. It ends with the copy, so a task
+// is given new tries at its next host.
+const refusalNoteName = "refusals"
 
-// rememberRefusal follows an aborted move.
+// standbyTries is how many may fail before CRIU takes over. Planning finds most of what lasts, so a later refusal is often
+// for something that the task had only for a moment.
+const standbyTries = 2
+
+// rememberRefusal follows an aborted move. If it fails, the next move meets the refusal again.
 func (p *Pipeline) rememberRefusal(t mover.Task) {
-	if t.Fallback != "" {
-		_ = writeNote(p.workload.notePath(refusalNoteName), t.Fallback) // or else the next move meets the refusal again
+	if t.Fallback == "" {
+		return
 	}
+	var refusals []string
+	_, _ = readNote(p.workload.notePath(refusalNoteName), &refusals)
+	_ = writeNote(p.workload.notePath(refusalNoteName), append(refusals, t.Fallback))
 }
 
 // planStandbys returns the departures of some running trees, which the caller must close. Its error says why CRIU must
@@ -91,13 +98,12 @@ func (p *Pipeline) checkMayUseStandbys(t mover.Task, trees []Tree) error {
 	if trees[0].oldTarget {
 		return errors.New("a standby needs cluster version 0.7, which `perch upgrade finish` sets")
 	}
-	var earlier string
-	refused, err := readNote(p.workload.notePath(refusalNoteName), &earlier)
-	if err != nil {
+	var refusals []string
+	if _, err := readNote(p.workload.notePath(refusalNoteName), &refusals); err != nil {
 		return err
 	}
-	if refused {
-		return errors.New(earlier)
+	if len(refusals) >= standbyTries {
+		return errors.New(refusals[len(refusals)-1])
 	}
 	return p.inNetwork(t, checkNoLoop)
 }
