@@ -11,19 +11,10 @@ import (
 // a caller that is killed does no harm.
 type Frozen struct{ threads group }
 
-// Code is the instructions from Start up to End.
-type Code struct{ Start, End uint64 }
-
-// isRunBy is false for a thread that is in a system call there.
-func (c Code) isRunBy(regs *unix.PtraceRegs) bool {
-	return regs.Rip >= c.Start && regs.Rip < c.End && int64(regs.Orig_rax) < 0
-}
-
 // Freeze stops a running process. The caller must be locked to its thread, and end that thread after [Frozen.Thaw] or a
 // failure, since only that frees a thread which was slow to stop.
 //
-// No thread stops in the midst of clockCode, which is the vDSO. There it may hold a reading of this host's clock, to which
-// its copy would add the next host's offset.
+// No thread stops in the midst of clockCode, which is the vDSO.
 func Freeze(pid int, clockCode Code) (*Frozen, error) {
 	f := new(Frozen)
 	if err := f.threads.stop(pid, clockCode); err != nil {

@@ -1,8 +1,6 @@
 package trace
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -129,41 +127,38 @@ func isEnding(tid int) bool {
 
 // settle waits for a stop that holds no signal back, and that is outside some code.
 func (t Thread) settle(deadline time.Time, outside Code) error {
+	var regs unix.PtraceRegs
+	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
+		return err
+	}
+	if err := t.leave(outside, deadline, &regs); err != nil {
+		return err
+	}
+	return t.repeatIn(&regs, Call.IsEndless)
+}
+
+// awaitPlainStop is for a thread that has been interrupted. It passes signals on, takes back a call that the thread has
+// begun under PTRACE_SYSCALL, and reads the registers.
+func (t Thread) awaitPlainStop(deadline time.Time, regs *unix.PtraceRegs) (tookCallBack bool, _ error) {
 	for {
 		stop, err := t.waitUntil(deadline)
 		if err != nil {
-			return err
+			return tookCallBack, err
 		}
-		if stop.Signal() != 0 {
-			if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
-				return err
+		if err := t.registers(unix.PTRACE_GETREGS, regs); err != nil || stop.Signal() == 0 && !stop.AtCall() {
+			return tookCallBack, err
+		}
+		if stop.AtCall() {
+			tookCallBack, *regs = true, rewound(*regs)
+			regs.Orig_rax = math.MaxUint64
+			if err := t.registers(unix.PTRACE_SETREGS, regs); err != nil {
+				return tookCallBack, err
 			}
-			continue
 		}
-		var regs unix.PtraceRegs
-		if err := t.registers(unix.PTRACE_GETREGS, &regs); err != nil {
-			return err
-		}
-		if !outside.isRunBy(&regs) {
-			return t.repeatIn(&regs, Call.IsEndless)
-		}
-		if time.Now().After(deadline) {
-			return errors.New("a thread stays in the vDSO")
-		}
-		if err := t.runBriefly(); err != nil {
-			return err
+		if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
+			return tookCallBack, err
 		}
 	}
-}
-
-// runBriefly lets a thread go on, and asks for another stop. Single steps would be quicker, but a tracer that died after
-// one would leave its SIGTRAP to kill the process.
-func (t Thread) runBriefly() error {
-	if err := t.ptrace(unix.PTRACE_CONT, 0); err != nil {
-		return err
-	}
-	_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
-	return t.Interrupt()
 }
 
 // A detour is a thread that is about to run code of ours, and all that it had before.
@@ -177,7 +172,8 @@ type detour struct {
 // divert points a stopped thread at some code, and blocks its signals.
 func (d *detour) divert(write func() []byte) error {
 	t, pid := d.thread, int(d.thread)
-	end, err := vdsoEnd(pid)
+	vdso, err := findVDSO(pid)
+	end := uintptr(vdso.End)
 	if err := errors.Join(err, unix.PtraceGetRegs(pid, &d.regs), ptraceWith(t, unix.PTRACE_GETSIGMASK, &d.mask)); err != nil {
 		return err
 	} else if d.regs.Cs != longMode {
@@ -308,14 +304,4 @@ func ptraceWith[T any](t Thread, request uintptr, value *T) error {
 
 func procPath(pid int, name ...any) string {
 	return fmt.Sprint("/proc/", pid, "/", fmt.Sprint(name...))
-}
-
-func vdsoEnd(pid int) (end uintptr, err error) {
-	maps, err := os.ReadFile(procPath(pid, "maps"))
-	before, _, found := bytes.Cut(maps, []byte(" [vdso]\n"))
-	if !found {
-		return 0, cmp.Or(err, ErrUnfit)
-	}
-	_, err = fmt.Sscanf(string(before[bytes.LastIndexByte(before, '\n')+1:]), "%x-%x", new(uintptr), &end)
-	return end, err
 }

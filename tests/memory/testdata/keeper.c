@@ -9,6 +9,7 @@
 #include <linux/io_uring.h>
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
+#include <linux/seccomp.h>
 #include <net/route.h>
 #include <poll.h>
 #include <pthread.h>
@@ -316,6 +317,26 @@ static int advised_flock(void) {
 static long milliseconds(clockid_t clock) {
 	struct timespec t;
 	return clock_gettime(clock, &t), t.tv_sec * 1000 + t.tv_nsec / 1000000;
+}
+
+static volatile int failed_calls;
+
+// Some readers also make calls, which their filter would fail if a tracer cancelled one.
+static void *read_clock(void *calls) {
+	for (pid_t own = getpid();;) {
+		for (int i = 0; i < 100; i++) milliseconds(CLOCK_MONOTONIC);
+		if (calls && syscall(SYS_getpid) != own) failed_calls++;
+	}
+}
+
+static int clock_readers(void) {
+	struct sock_filter code[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, -1, 0, 1),
+		BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+	};
+	if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code})) abort();
+	for (long i = 0; i < 3; i++) pthread_create(&(pthread_t){0}, 0, read_clock, (void *)i);
+	return stays(1) && !failed_calls;
 }
 
 static void tick(clockid_t clock, int flags, long first) { // each millisecond
@@ -911,6 +932,7 @@ int main(int count, char **words) {
 	HABIT(written_private_flock);
 	HABIT(random_reads);
 	HABIT(overruns);
+	HABIT(clock_readers);
 	HABIT(threads_timer);
 	HABIT(narrowed);
 	HABIT(reserved);
