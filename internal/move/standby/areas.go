@@ -127,7 +127,7 @@ func (k *areaKind) send(s *Source) (err error) {
 		if err != nil {
 			return err
 		}
-		areas, end = append(areas, a), a.End
+		areas, end = appendJoined(areas, a), a.End
 		if r.OwnPages != 0 && !a.isShared() {
 			s.private = append(s.private, precopy.Private{
 				Span: a.Span, Tracked: r.Flags&vmTracked != 0, OfFile: a.hasFile(), Base: a.Base, FileChanged: k.files.changed[a.File],
@@ -145,6 +145,19 @@ func (k *areaKind) send(s *Source) (err error) {
 	}
 	k.previous = areas
 	return s.putNow(m)
+}
+
+// appendJoined makes one area of a file's that could merge. An overlay file system leaves those apart as it maps them,
+// and the source's then merge when they are registered.
+func appendJoined(areas []area, a area) []area {
+	if len(areas) > 0 && a.hasFile() {
+		last := &areas[len(areas)-1]
+		if last.End == a.Start && last.File == a.File && last.Base == a.Base && last.Flags == a.Flags {
+			last.End = a.End
+			return areas
+		}
+	}
+	return append(areas, a)
 }
 
 func checkArea(a *area, r *areaRecord) error {
