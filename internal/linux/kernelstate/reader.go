@@ -140,7 +140,20 @@ type Options struct {
 // Take fills a snapshot, reusing its memory. pid is in the caller's PID namespace. A snapshot of a running process is
 // not of one instant, and may differ from every state that the process was in. After an error the snapshot equals none.
 func (r *Reader) Take(pid int, s *Snapshot, options Options) error {
-	*s = Snapshot{entries: s.entries[:0], data: [streams][]byte{s.data[settledStream][:0], s.data[liveStream][:0]}}
+	return r.Retake(pid, s, options, Unchanged{})
+}
+
+// Unchanged names connections that the caller knows to be as they were in an earlier snapshot.
+type Unchanged struct {
+	Since *Snapshot
+	Has   func(fd int) bool
+}
+
+// Retake is Take for a process that has not run, and that only the caller changes. It does not read again what is unchanged.
+func (r *Reader) Retake(pid int, s *Snapshot, options Options, unchanged Unchanged) error {
+	*s = Snapshot{
+		entries: s.entries[:0], data: [streams][]byte{s.data[settledStream][:0], s.data[liveStream][:0]}, files: s.files[:0], watches: s.watches[:0],
+	}
 	if pid <= 0 { // The iterators would take that for every process.
 		return fmt.Errorf("%d is no process's id", pid)
 	}
@@ -156,7 +169,7 @@ func (r *Reader) Take(pid int, s *Snapshot, options Options) error {
 	if len(threads) == 0 || len(areas) == 0 {
 		return ErrGone
 	}
-	if err := r.withWalker(s, options, func(w *walker) { r.plan.write(w, threads, areas) }); err != nil {
+	if err := r.withWalker(s, options, func(w *walker) { r.plan.write(w, threads, areas, unchanged) }); err != nil {
 		return err
 	}
 	s.id, s.schema = rand.Uint64()|1, r.plan.schema

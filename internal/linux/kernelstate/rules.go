@@ -142,7 +142,7 @@ func tables() []*table {
 		&fsTable, &filesTable, &descriptorTable, &givenTable, &inodeTable, &ownerTable, &lockTable,
 		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable,
 		&socketTable, &sockTable, &reuseportTable, &inetTable, &ipv6Table, &connectionTable, &tcpTable, &tcp6Table,
-		&connectedTable, &connected6Table,
+		&connectedTable, &connected6Table, &endedTable, &ended6Table,
 		&udpTable, &udp6Table, &unixTable,
 	}
 }

@@ -14,6 +14,8 @@ type Snapshot struct {
 	// links. A number or a text is a length and bytes. Children are records, and then a zero byte. An entry is children.
 	data      [streams][]byte
 	obstacles []Difference
+	files     []File
+	watches   []EpollWatch
 }
 
 // Obstacles returns what makes the process unequal to any other, such as an undeclared pointer. A dry run needs no
@@ -52,6 +54,14 @@ func (s *Snapshot) bytesOf(e entry) (data [streams][]byte) {
 		data[in] = s.data[in][at.from:at.to]
 	}
 	return data
+}
+
+func (s *Snapshot) copyEntry(from *Snapshot, e entry) {
+	start := s.ends()
+	for in, data := range from.bytesOf(e) {
+		s.data[in] = append(s.data[in], data...)
+	}
+	s.entries = append(s.entries, entry{e.key, s.since(start)})
 }
 
 // A Key names an entry in terms that the process itself would use.

@@ -17,12 +17,16 @@ var epollTable = table{
 var watchTable = table{
 	name: "epitem",
 	rules: []rule{
-		identity("ffd.file", "It shows which of the process's files is watched."),
+		derived("ffd.file", "ffd.file", "The watched file is known by its first descriptor.", watchedFile),
 		live("event.events", "A one-shot watch clears them when it fires."),
 		carried("rdllink next ovflist_next", "They say that the watch has an event to report."),
 		presence("ws", "It is there for EPOLLWAKEUP."),
 		ignored("ep pwqlist", aMember),
 	},
+}
+
+func watchedFile(scope) link {
+	return link{number: func(w *walker, _ object) uint64 { return uint64(w.watch.Original) }}
 }
 
 func noteWatches(s scope) link {

@@ -10,7 +10,7 @@ var descriptorTable = table{
 	name: "descriptor", structure: "file",
 	rules: []rule{
 		derived("close_on_exec", "", "It is kept in the table of descriptors.", closeOnExec),
-		derived("identity", "", "Duplicates share one file, with its offset and flags.", ownIdentity),
+		derived("identity", "", "Duplicates share one file, with its offset and flags.", original),
 		derived("path", "f_path __f_path", "A file is known by its name, if it is of a kind that has one.", descriptorPath),
 		derived("object", "private_data f_op", "What the descriptor leads to depends on its type.", descriptorObject),
 		derived("locks", "", "The inode lists every process's locks.", locks),
@@ -33,7 +33,7 @@ var givenTable = table{
 	name: "given", structure: "file", rest: "The file leads to this host's runtime, which has made it.",
 	rules: []rule{
 		derived("close_on_exec", "", "It is kept in the table of descriptors.", closeOnExec),
-		derived("identity", "", "Duplicates share one file, with its flags.", ownIdentity),
+		derived("identity", "", "Duplicates share one file, with its flags.", original),
 		derived("locks", "", "The inode lists every process's locks.", locks),
 		followed("f_owner", "fown_struct", "It says who gets SIGIO."),
 		exceptBits("f_flags", always(^uint64(settableFlags)), "The other bits say how the runtime opened the file."),
@@ -64,9 +64,13 @@ var ownerTable = table{
 	},
 }
 
+func original(scope) link {
+	return link{number: func(w *walker, _ object) uint64 { return uint64(w.descriptor.Original) }}
+}
+
 func closeOnExec(scope) link {
 	return link{number: func(w *walker, _ object) uint64 {
-		if w.descriptor.closeOnExec {
+		if w.descriptor.CloseOnExec {
 			return 1
 		}
 		return 0

@@ -22,7 +22,7 @@ func unread(s scope) link {
 	head, tail, slots, buffers := s.member("head"), s.member("tail"), s.member("ring_size"), s.member("bufs")
 	length, flags, size, mode := buffer.member("len"), buffer.member("flags"), uint64(buffer.size()), s.of("file").member("f_mode")
 	return link{stream: liveStream, text: func(w *walker, o object) []byte {
-		if w.value(w.descriptor.address, mode)&readable == 0 {
+		if w.value(w.descriptor.Address, mode)&readable == 0 {
 			return nil
 		}
 		var bounds []byte

@@ -28,20 +28,28 @@ func protocolState(s scope) link {
 	sock := s.of("sock")
 	pointer, size := s.member("sk"), sock.size()
 	family, kind, protocol := sock.member("__sk_common.skc_family"), sock.member("sk_type"), sock.member("sk_protocol")
-	tcp, tcp6, udp, udp6, local := s.layout("tcp_sock"), s.layout("tcp6_sock"), s.layout("udp_sock"), s.layout("udp6_sock"), s.layout("unix_sock")
-	peerPort, connected, connected6 := sock.member("__sk_common.skc_dport"), s.layout(connectedTable.name), s.layout(connected6Table.name)
+	peerPort, state := sock.member("__sk_common.skc_dport"), sock.member("__sk_common.skc_state")
+	udp, udp6, local := s.layout("udp_sock"), s.layout("udp6_sock"), s.layout("unix_sock")
+	tcp := [...]*layout{s.layout(tcpTable.name), s.layout(connectedTable.name), s.layout(endedTable.name)}
+	tcp6 := [...]*layout{s.layout(tcp6Table.name), s.layout(connected6Table.name), s.layout(ended6Table.name)}
+	// stage chooses among those.
+	stage := func(raw []byte) int {
+		switch {
+		case peerPort.in(raw) == 0:
+			return 0
+		case state.in(raw) != unix.BPF_TCP_CLOSE:
+			return 1
+		}
+		return 2
+	}
 	return link{children: func(w *walker, o object) {
 		address := pointer.in(o.raw)
 		raw := w.read(address, size)
 		switch found := [...]uint64{family.in(raw), kind.in(raw), protocol.in(raw)}; {
-		case found == [...]uint64{unix.AF_INET6, unix.SOCK_STREAM, unix.IPPROTO_TCP} && peerPort.in(raw) != 0:
-			w.child(connected6, address)
-		case found == [...]uint64{unix.AF_INET, unix.SOCK_STREAM, unix.IPPROTO_TCP} && peerPort.in(raw) != 0:
-			w.child(connected, address)
 		case found == [...]uint64{unix.AF_INET6, unix.SOCK_STREAM, unix.IPPROTO_TCP}:
-			w.child(tcp6, address)
+			w.child(tcp6[stage(raw)], address)
 		case found == [...]uint64{unix.AF_INET, unix.SOCK_STREAM, unix.IPPROTO_TCP}:
-			w.child(tcp, address)
+			w.child(tcp[stage(raw)], address)
 		case found == [...]uint64{unix.AF_INET6, unix.SOCK_DGRAM, unix.IPPROTO_UDP}:
 			w.child(udp6, address)
 		case found == [...]uint64{unix.AF_INET, unix.SOCK_DGRAM, unix.IPPROTO_UDP}:

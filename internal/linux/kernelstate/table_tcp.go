@@ -26,24 +26,40 @@ var connectionTable = table{
 
 var tcp6Table = table{name: "tcp6_sock"}
 
-// These tables are for a socket that has, or has had, a peer. One that was accepted has more from its listener and its SYN
-// than any call can give to another.
+// These tables are for a socket that has a peer, and for one whose connection has ended.
 var (
 	connectedTable  = table{name: "tcp connection", structure: "tcp_sock", refines: "tcp_sock", rules: inheritedRules("")}
-	connected6Table = table{name: "tcp6 connection", structure: "tcp6_sock", refines: "tcp6_sock", rules: append(inheritedRules("tcp."),
-		ignored(within("tcp."+inetPath, "inet_saddr sk.__sk_common.skc_daddr sk.__sk_common.skc_rcv_saddr"),
-			"They are placeholders, or repeat the mapped addresses that are compared."),
-		ignored("tcp."+inetPath+"sk.__sk_common.skc_ipv6only", "It only decides what a bind or a connect may do, and a bind to one address sets it."),
-		ignored("inet6.mcast_hops inet6.mcast_oif", "TCP keeps the hop limit and the device of a received packet there."),
-	)}
+	connected6Table = table{name: "tcp6 connection", structure: "tcp6_sock", refines: "tcp6_sock", rules: inherited6Rules()}
+	endedTable      = table{name: "ended tcp connection", structure: "tcp_sock", refines: "tcp_sock", rules: append(inheritedRules(""), endedRules("")...)}
+	ended6Table     = table{name: "ended tcp6 connection", structure: "tcp6_sock", refines: "tcp6_sock", rules: append(inherited6Rules(), endedRules("tcp.")...)}
 )
 
 const inetPath = "inet_conn.icsk_inet."
 
+// inheritedRules are for what an accepted socket has from its listener and its SYN, and no call can give to another.
 func inheritedRules(tcp string) []rule {
 	return []rule{
 		ignored(tcp+inetPath+"sk.sk_max_ack_backlog", "It is the listener's, and a connection has no use for it."),
+		ignored(within(tcp+"inet_conn.icsk_accept_queue.", "rskq_defer_accept fastopenq"), "They are the listener's, and a connection has no use for them."),
 		ignored(within(tcp+inetPath, "mc_index mc_ttl"), "TCP keeps the device and the TTL of a received packet there."),
+	}
+}
+
+func inherited6Rules() []rule {
+	return append(inheritedRules("tcp."),
+		ignored(within("tcp."+inetPath, "inet_saddr sk.__sk_common.skc_daddr sk.__sk_common.skc_rcv_saddr"),
+			"They are placeholders, or repeat the mapped addresses that are compared."),
+		ignored("tcp."+inetPath+"sk.__sk_common.skc_ipv6only", "It only decides what a bind or a connect may do, and a bind to one address sets it."),
+		ignored("inet6.mcast_hops inet6.mcast_oif", "TCP keeps the hop limit and the device of a received packet there."),
+	)
+}
+
+func endedRules(tcp string) []rule {
+	return []rule{
+		carried(within(tcp, "copied_seq rcv_nxt"), "Only the unread data between them still matters."),
+		ignored(within(tcp, "snd_una write_seq rx_opt.mss_clamp rx_opt.snd_wscale rx_opt.rcv_wscale rx_opt.tstamp_ok rx_opt.sack_ok"),
+			"No more packets will pass."),
+		ignored(tcp+inetPath+"sk.__sk_common.skc_num", "It says whether the socket still holds its port. What getsockname shows is compared."),
 	}
 }
 
@@ -62,7 +78,9 @@ var tcpTable = table{
 		carried("snd_nxt snd_wnd snd_wl1 max_window rcv_wnd rcv_wup rcv_mwnd_seq window_clamp snd_up urg_seq out_of_order_queue",
 			"They are the windows, and what is in flight. Repair mode sets them, and its first probe changes them."),
 		carried("tsoffset", "It is relative to the host's clock. The timestamps that it gives must not go back."),
+		ignored("rx_opt.wscale_ok", "It matters only in the handshake, which has left the two scales."),
 		exceptBits("rx_opt.sack_ok", always(4), "TCP_DSACK_SEEN notes that the peer has reported a duplicate, which it will do again."),
+		derived("packets", "segs_in segs_out", "They only show whether a socket has been used since an earlier snapshot.", notePackets),
 		ignored("repair_queue", "It matters only in repair mode."),
 		ignored("af_specific", "It follows from the addresses."),
 		ignored("rx_opt.ts_recent_stamp rx_opt.ts_recent rx_opt.rcv_tsval rx_opt.rcv_tsecr rx_opt.saw_tstamp rx_opt.dsack rx_opt.num_sacks "+
@@ -82,11 +100,19 @@ var tcpTable = table{
 			"pacing_timer compressed_ack_timer ooo_last_skb duplicate_sack selective_acks recv_sack_cache prior_ssthresh high_seq "+
 			"retrans_stamp undo_marker undo_retrans mtu_info rto_rep_stamp rto_rtt_cutoff rto_rep_seq rto_stamp orphan_stamp mtu_probe "+
 			"keepalive_drop_tstamp timer_put_off", relearned),
-		ignored("lost delivered delivered_ce bytes_acked bytes_sent data_segs_out chrono_type chrono_start chrono_stat segs_in segs_out "+
+		ignored("lost delivered delivered_ce bytes_acked bytes_sent data_segs_out chrono_type chrono_start chrono_stat "+
 			"split_skbs bytes_received data_segs_in dsack_dups late_drops reord_seen bytes_retrans total_retrans total_rto "+
 			"total_rto_recoveries total_rto_time timeout_rehash rcv_ooopack plb_rehash sack_revisits keepalive_late_drops", statistics),
 		ignored("tsq_node timer_node", aMember),
 	},
+}
+
+func notePackets(s scope) link {
+	in, out := s.member("segs_in"), s.member("segs_out")
+	return link{number: func(w *walker, o object) uint64 {
+		w.descriptor.packets = in.in(o.raw)<<32 | out.in(o.raw)
+		return 0
+	}}
 }
 
 func congestionControl(s scope) link {

@@ -37,8 +37,11 @@ type walker struct {
 	paths      map[[2]uint64]resolvedPath
 	// epolls are the sets that descriptors have led to, whose watches are still to be written.
 	epolls []epollSet
-	// descriptor is the file that the entry is of, if it is of one.
-	descriptor openFile
+	// originals has the first descriptor of each open file.
+	originals map[uint64]int
+	// descriptor or watch is what the entry is of, if it is of such a thing.
+	descriptor *File
+	watch      EpollWatch
 }
 
 type sharedRecord struct{ layout, address uint64 }
@@ -51,7 +54,7 @@ type memo struct {
 
 func newWalker(m *memory) *walker {
 	return &walker{
-		memory: m, identities: map[uint64]uint64{}, records: map[sharedRecord][streams]span{},
+		memory: m, identities: map[uint64]uint64{}, originals: map[uint64]int{}, records: map[sharedRecord][streams]span{},
 		texts: map[memo][]byte{}, paths: map[[2]uint64]resolvedPath{},
 	}
 }
@@ -60,6 +63,7 @@ func (w *walker) reset(out *Snapshot, options Options) {
 	w.out, w.options, w.key, w.epolls = out, options, Key{}, w.epolls[:0]
 	w.memory.release()
 	clear(w.identities)
+	clear(w.originals)
 	clear(w.records)
 	clear(w.texts)
 	clear(w.paths)

@@ -1,0 +1,57 @@
+package kernelstate
+
+import "hash/maphash"
+
+// A snapshot has read every descriptor and watch, so it also tells the maker of a copy what those are, and which have
+// changed. That part of it stays on its host.
+
+// A File is one of a process's descriptors.
+type File struct {
+	FD int
+	// Original is the first descriptor of the same open file.
+	Original int
+	// Address is that of the open file, in this kernel.
+	Address     uint64
+	CloseOnExec bool
+
+	entry int
+	// packets changes whenever a TCP socket sends or receives one.
+	packets uint64
+}
+
+// Files returns the descriptors, in rising order. A snapshot that has been decoded has none.
+func (s *Snapshot) Files() []File { return s.files }
+
+// A Version tells whether a descriptor has changed between two snapshots that one process has taken.
+type Version struct {
+	// Settings stands for all that is compared while the process runs, which includes a connection's ends.
+	Settings uint64
+	// Progress stands for the rest, and for a connection's packets.
+	Progress uint64
+}
+
+var versionSeed = maphash.MakeSeed()
+
+// VersionOf takes one of the snapshot's own files.
+func (s *Snapshot) VersionOf(f *File) Version {
+	data := s.bytesOf(s.entries[f.entry])
+	return Version{maphash.Bytes(versionSeed, data[settledStream]), mix(maphash.Bytes(versionSeed, data[liveStream]), f.packets)}
+}
+
+// An EpollWatch is a member of an epoll set.
+type EpollWatch struct {
+	// Set is the first descriptor of the set, and FD is the number under which the file was added.
+	Set, FD int
+	// Original is the first descriptor of the watched file, or NoDescriptor.
+	Original int
+	Events   uint32
+	Data     uint64
+	// Ready says that the set's next wait would look at the file.
+	Ready bool
+}
+
+// NoDescriptor is the Original of a watch whose file only another process has.
+const NoDescriptor = -1
+
+// Watches returns them in the order of their sets, and then of their numbers. A snapshot that has been decoded has none.
+func (s *Snapshot) Watches() []EpollWatch { return s.watches }
