@@ -40,9 +40,7 @@ func Dump(fd int) (s Socket, err error) {
 	if c.checkNoUrgent(s.mark.unread); c.err != nil {
 		return s, c.err
 	}
-	if s.setState(c, info.State); s.Local.Addr().Is4In6() && s.Ending() {
-		return s, errors.New("an IPv4 connection that is ending cannot be carried")
-	}
+	s.setState(c, info.State)
 	s.SACK, s.Timestamps = info.Options&hasSACK != 0, info.Options&hasTimestamps != 0
 	if scales := (*[8]byte)(unsafe.Pointer(&info))[6]; info.Options&hasWindowScale != 0 { // unix.TCPInfo omits them
 		s.SendScale, s.ReceiveScale = scales&15, scales>>4
@@ -193,13 +191,4 @@ func flagClock(clock uint32, options uint8) uint32 {
 		return clock | 1
 	}
 	return clock &^ 1
-}
-
-// ReadOptions returns the parts of a [Socket] that the program has set, for a caller that reads the rest by other means.
-// Unlike [Dump], it does not put the socket into repair mode.
-func ReadOptions(fd int) (o *Options, interactive bool, err error) {
-	c := calls{fd: fd}
-	o = c.options()
-	interactive = c.get(unix.SOL_TCP, unix.TCP_QUICKACK) == 0
-	return o, interactive, c.err
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,7 @@ type Blank struct {
 	// Its settings, which a restore need not make again.
 	congestion    string
 	receiveBuffer int
+	isBound       bool
 }
 
 // NewBlank makes one in the calling thread's namespace. That is a quarter of a restore's work and needs no state, so a
@@ -50,11 +52,26 @@ func NewBlank() (Blank, error) {
 // BlankOf makes one of a new TCP socket, which it closes if it fails.
 func BlankOf(fd int) (Blank, error) {
 	c := calls{fd: fd}
-	b := Blank{fd, c.congestion(), c.get(unix.SOL_SOCKET, unix.SO_RCVBUF)}
+	b := Blank{FD: fd, congestion: c.congestion(), receiveBuffer: c.get(unix.SOL_SOCKET, unix.SO_RCVBUF)}
 	c.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 	if c.choose(receiveQueue); c.err != nil {
 		return Blank{FD: -1}, errors.Join(c.err, unix.Close(fd))
 	}
+	return b, nil
+}
+
+// Vacate makes a blank of a socket that has been restored, for a later state of the same connection. The socket sends nothing,
+// and keeps its watches and most of its options. Vacate closes it if it fails.
+func Vacate(fd int) (Blank, error) {
+	b, err := BlankOf(fd)
+	if err != nil {
+		return b, err
+	}
+	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere)); errno != 0 {
+		return Blank{FD: -1}, errors.Join(os.NewSyscallError("connect", errno), unix.Close(fd))
+	}
+	b.isBound = true
 	return b, nil
 }
 
@@ -109,11 +126,14 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 	c.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(s.SendSeq))
 	family := unix.AF_INET6
 	if s.Local.Addr().Is4In6() {
-		if family = c.get(unix.SOL_SOCKET, unix.SO_DOMAIN); family == unix.AF_INET6 {
+		family = c.get(unix.SOL_SOCKET, unix.SO_DOMAIN)
+	}
+	if !b.isBound {
+		if s.Local.Addr().Is4In6() && family == unix.AF_INET6 {
 			c.set(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
 		}
+		c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local, family)) })
 	}
-	c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local, family)) })
 	if s.Connecting {
 		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
 	} else {
@@ -230,9 +250,21 @@ func (s *Socket) setOptions(c *calls) {
 // sendToSelf needs the namespace's loopback device to be up. The socket keeps the route that the packet took for as
 // long as it lives, and one to the task's own address would keep the task's device from being deleted.
 func sendToSelf(packet []byte) error {
-	raw, err := unix.Socket(unix.AF_INET6, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+	family, loopback := unix.AF_INET6, netip.IPv6Loopback()
+	if s, _ := segment.Parse(packet); s.To().Addr().Is4In6() {
+		family, loopback, packet = unix.AF_INET, netip.MustParseAddr("::ffff:127.0.0.1"), asIPv4(s)
+	}
+	raw, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Sendto(raw, packet, 0, &unix.SockaddrInet6{Addr: netip.IPv6Loopback().As16()}), unix.Close(raw))
+	return errors.Join(unix.Sendto(raw, packet, 0, sockaddr(netip.AddrPortFrom(loopback, 0), family)), unix.Close(raw))
+}
+
+// asIPv4 takes a segment between mapped addresses, whose prefixes add nothing to TCP's checksum. The kernel fills in the new
+// header's length and checksum.
+func asIPv4(s segment.Segment) []byte {
+	const versionAndSize, hops, oldSize = 0x45, 64, 40
+	from, to := s.From().Addr().As4(), s.To().Addr().As4()
+	return slices.Concat([]byte{0: versionAndSize, 8: hops, 9: unix.IPPROTO_TCP, 11: 0}, from[:], to[:], s.Packet[oldSize:])
 }

@@ -1,6 +1,6 @@
 // Package tcprepair takes IPv6 TCP connections from one network namespace to another with Linux's TCP_REPAIR, in
-// any state from SYN_SENT on. It takes IPv4 ones too, under mapped addresses, unless they are [Socket.Ending]. It
-// needs CAP_NET_ADMIN, CAP_NET_RAW and Linux 5.15.
+// any state from SYN_SENT on. It takes IPv4 ones too, under mapped addresses. It needs
+// CAP_NET_ADMIN, CAP_NET_RAW and Linux 5.15.
 //
 // What a socket has sent is restored as sent. The agents see to it that the peer gets it.
 //

@@ -83,7 +83,7 @@ func TestTheEnginesTakeTurnsWithOneContainer(t *testing.T) {
 	s.equal("why CRIU has carried it", s.moveBy(client.CRIU, id, s.a), forecast.NotStandby)
 	sh.do("kill $!; wait", "")
 	sh.tally()
-	s.move(id, s.b) // CRIU has set options of its socket that a standby does not yet take.
+	s.moveBy(client.Standby, id, s.b)
 	sh.tally()
 }
 

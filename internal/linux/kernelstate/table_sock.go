@@ -12,7 +12,7 @@ var sockTable = table{
 		derived("sndbuf", "sk_sndbuf", "The kernel tunes the size, unless the process has set it.", chosenSize("sk_sndbuf", 1)),
 		exceptBits("sk_userlocks", always(4|8|16), "Those bits say whether bind chose the address and port, which are compared."),
 		derived("filter", "sk_filter", "A filter is compared by the instructions that it was given.", socketFilter),
-		followed("sk_reuseport_cb", "sock_reuseport", "It is the group that shares the port."),
+		derived("sk_reuseport_cb", "sk_reuseport_cb", "It is the group that shares the port. CRIU leaves one that is never used.", portGroup),
 		followed("sk_peer_cred", "owner's cred", "It is what SO_PEERCRED returns."),
 		derived("peer_pid", "sk_peer_pid", "The process knows its peer by number.", pidAt("sk_peer_pid", 0)),
 		ignored("__sk_common.skc_addrpair __sk_common.skc_portpair __sk_common.skc_listener __sk_common.skc_tw_dr __sk_common.skc_rcv_wnd "+
@@ -48,6 +48,12 @@ var reuseportTable = table{
 		ignored("reuseport_id", "It is the host's name for the group."),
 		ignored("synq_overflow_ts", statistics),
 	},
+}
+
+// portGroup leads nowhere for a socket without SO_REUSEPORT, since every lookup tests that first.
+func portGroup(s scope) link {
+	shares, group, each := s.member("__sk_common.skc_reuseport"), s.member("sk_reuseport_cb"), s.layout(reuseportTable.name)
+	return link{children: func(w *walker, o object) { w.child(each, shares.in(o.raw)*group.in(o.raw)) }}
 }
 
 func chosenSize(member string, lockBit uint64) derivation {

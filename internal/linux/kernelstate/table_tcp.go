@@ -34,13 +34,17 @@ var (
 	ended6Table     = table{name: "ended tcp6 connection", structure: "tcp6_sock", refines: "tcp6_sock", rules: append(inherited6Rules(), endedRules("tcp.")...)}
 )
 
-const inetPath = "inet_conn.icsk_inet."
+const (
+	inetPath       = "inet_conn.icsk_inet."
+	congestionBits = "Those bits are ECN's, which a restored connection does without."
+)
 
 // inheritedRules are for what an accepted socket has from its listener and its SYN, and no call can give to another.
 func inheritedRules(tcp string) []rule {
 	return []rule{
 		ignored(tcp+inetPath+"sk.sk_max_ack_backlog", "It is the listener's, and a connection has no use for it."),
 		ignored(within(tcp+"inet_conn.icsk_accept_queue.", "rskq_defer_accept fastopenq"), "They are the listener's, and a connection has no use for them."),
+		exceptBits(tcp+inetPath+"tos", always(3), congestionBits),
 		ignored(within(tcp+inetPath, "mc_index mc_ttl"), "TCP keeps the device and the TTL of a received packet there."),
 	}
 }
@@ -50,6 +54,7 @@ func inherited6Rules() []rule {
 		ignored(within("tcp."+inetPath, "inet_saddr sk.__sk_common.skc_daddr sk.__sk_common.skc_rcv_saddr"),
 			"They are placeholders, or repeat the mapped addresses that are compared."),
 		ignored("tcp."+inetPath+"sk.__sk_common.skc_ipv6only", "It only decides what a bind or a connect may do, and a bind to one address sets it."),
+		exceptBits("inet6.tclass", always(3), congestionBits),
 		ignored("inet6.mcast_hops inet6.mcast_oif", "TCP keeps the hop limit and the device of a received packet there."),
 	)
 }

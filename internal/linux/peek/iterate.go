@@ -22,6 +22,23 @@ func OfThread[T any](iterator *ebpf.Program, tid int) ([]T, error) {
 	return iterate[T](iterator, [4]uint32{0: uint32(tid)})
 }
 
+// Call runs a program from [Builder.LoadCallable] with a record as its context, which the program may change. T must have no
+// pointers.
+func Call[T any](program *ebpf.Program, record *T) error {
+	request := struct {
+		program uint32
+		_       [9]uint32
+		size, _ uint32
+		context *T
+		_       [3]uint64
+	}{program: uint32(program.FD()), size: uint32(unsafe.Sizeof(*record)), context: record}
+	_, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_TEST_RUN, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
+	if errno != 0 {
+		return os.NewSyscallError("bpf", errno)
+	}
+	return nil
+}
+
 // iterate takes a filter for which the library has no option.
 func iterate[T any](iterator *ebpf.Program, only [4]uint32) ([]T, error) {
 	request := struct {

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/linux/peek"
 )
 
 // A fileRecord is a descriptor and its open file. Each of its last parts means something for only one type of file.
@@ -44,13 +42,21 @@ func (r *fileRecord) isAnonymous(name string) bool {
 
 // An openFile is the state of one type of file. Each type has a source file, and a row in fileTypes.
 type openFile interface {
-	// read fills it in from the frozen source. It returns a Refusal for what it does not carry.
+	// read fills it in from the source, which is frozen unless the file is an earlyFile. It returns a Refusal for what it does not carry.
 	read(s *Source, r *fileRecord) error
 	// open adds the calls that make the file, and returns the descriptor that they will give.
 	open(table *descriptorTable, d *descriptor) int
 	// fill gives the file its state, once every descriptor is in place. The calls that it adds are made after every fill.
 	fill(t *Standby, d *descriptor) error
 }
+
+// An earlyFile is one that may be made in the rounds. Its read and its fill must then do without the task's files, and make no
+// noise.
+type earlyFile interface{ canBeEarly(r *fileRecord) bool }
+
+// A pollableFile may say that its copy is ready for just what the source is, and gains no event by itself. Its edges are then
+// not reported again.
+type pollableFile interface{ hasSameEvents() bool }
 
 // fileTypes has every type that is carried. A descriptor that none claims is refused.
 var fileTypes = []struct {
@@ -63,7 +69,8 @@ var fileTypes = []struct {
 	{"eventfd", claimsEventCounter, func() openFile { return new(eventCounter) }},
 	{"timerfd", claimsTimer, func() openFile { return new(timerFile) }},
 	{"epoll", claimsEpoll, func() openFile { return new(epollSet) }},
-	{"tcp", claimsTCP, func() openFile { return new(tcpSocket) }},
+	{"port", claimsPort, func() openFile { return new(tcpPort) }},
+	{"connection", claimsConnection, func() openFile { return new(connection) }},
 	{"orphaned unix", claimsOrphanedSocket, func() openFile { return new(orphanedSocket) }},
 }
 
@@ -85,60 +92,37 @@ type descriptor struct {
 	Opener opener
 }
 
-// descriptorKind carries descriptors. The rounds only check their types and make room for them. They are made in the
-// freeze, when the task's files have arrived and its packets are held.
-type descriptorKind struct{ tableSize uint64 }
-
-type descriptorMessage struct {
-	TableSize   uint64
-	Descriptors []descriptor
+// descriptorKind carries descriptors, and the watches of epoll sets.
+//
+// Listeners, connections and epoll sets are early: they are made in the rounds that have an observation. The freeze passes over
+// those for which its own observation shows no change, and renews a connection whose data has moved on, in the same socket.
+// All other descriptors are only checked in the rounds. They are made in the freeze, when the task's files have arrived.
+type descriptorKind struct {
+	sender   descriptorSender
+	receiver descriptorReceiver
 }
 
-func (*descriptorKind) send(s *Source) error {
-	if o := s.observation; o != nil {
-		<-o.done // To read a descriptor may change it for a moment.
-	}
-	records, err := peek.OfProcess[fileRecord](s.engine.files, s.pid)
-	if err != nil {
-		return err
-	}
-	m := descriptorMessage{TableSize: s.process.TableSize}
-	originals := make(map[uint64]int, len(records))
-	closeOnExec, err := s.readCloseOnExec(records)
-	if err != nil {
-		return err
-	}
-	for i := range records {
-		r := &records[i]
-		file := s.claim(r)
-		if file == nil || r.Flags&unix.O_ASYNC != 0 {
-			name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // The name is only for people.
-			return refuse("descriptor %d is %s, of a type or with a setting that is not carried", r.FD, name)
-		}
-		if !s.frozen {
-			continue
-		}
-		d := descriptor{FD: r.fd(), Flags: r.Flags, Opener: r.Opener, CloseOnExec: closeOnExec[r.FD/64]>>(r.FD%64)&1 != 0}
-		original, isDuplicate := originals[r.Address]
-		if isDuplicate {
-			d.Original = original
-		} else {
-			if err := file.read(s, r); err != nil {
-				return err
-			}
-			originals[r.Address], d.File = d.FD, file
-			if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC && !s.isGiven(r) {
-				d.Owner = [2]uint64{r.User, r.Group}
-			}
-		}
-		m.Descriptors = append(m.Descriptors, d)
-	}
-	if s.frozen {
-		if err := checkPipes(s, records); err != nil {
-			return err
-		}
-	}
-	return s.putNow(m)
+func (k *descriptorKind) send(s *Source) error     { return k.sender.send(s) }
+func (k *descriptorKind) receive(t *Standby) error { return k.receiver.receive(t) }
+
+// A descriptorMessage is applied in the order of its fields.
+type descriptorMessage struct {
+	// Samples has an empty file of each type in the first round, since gob takes long over a type that is new to it.
+	Samples   []openFile
+	TableSize uint64
+	// IsObserved is false in a round without an observation, which has nothing more.
+	IsObserved  bool
+	Closed      []int
+	Descriptors []descriptor
+	Renewals    []renewal
+	// Watches has the bytes of some watchCalls.
+	Watches []byte
+}
+
+// A renewal is the later state of a connection that the standby has.
+type renewal struct {
+	FD         int
+	Connection connection
 }
 
 func (s *Source) claim(r *fileRecord) openFile {
@@ -153,20 +137,6 @@ func (s *Source) claim(r *fileRecord) openFile {
 	return nil
 }
 
-// readCloseOnExec returns a bit for each descriptor of a frozen process.
-func (s *Source) readCloseOnExec(records []fileRecord) (bits []uint64, err error) {
-	if !s.frozen || len(records) == 0 {
-		return nil, nil
-	}
-	bits = make([]uint64, records[len(records)-1].FD/64+1)
-	for i := range bits {
-		if bits[i], err = s.engine.word(s.process.CloseOnExec+8*uint64(i), 8); err != nil {
-			return nil, err
-		}
-	}
-	return bits, nil
-}
-
 // infoLines returns the rest of each line that starts with a key, in what /proc says of a descriptor.
 func (s *Source) infoLines(fd int, key string) (values []string, err error) {
 	text, err := os.ReadFile(procPath(s.pid, "fdinfo/%d", fd))
@@ -176,60 +146,4 @@ func (s *Source) infoLines(fd int, key string) (values []string, err error) {
 		}
 	}
 	return values, err
-}
-
-func (k *descriptorKind) receive(t *Standby) error {
-	var m descriptorMessage
-	if err := t.get(&m); err != nil {
-		return err
-	}
-	if err := k.growTable(t, m.TableSize); err != nil {
-		return err
-	}
-	table := newDescriptorTable(t.stub)
-	table.expect(m.Descriptors)
-	caller := t.pid
-	for i := range m.Descriptors {
-		d := &m.Descriptors[i]
-		if next := t.threadLike(d.Opener); next != caller {
-			if err := t.stub.run(caller); err != nil {
-				return err
-			}
-			caller = next
-		}
-		table.add(d)
-	}
-	if t.frozen {
-		closeLackingStreams(t.stub, m.Descriptors)
-	}
-	if err := t.stub.run(caller); err != nil {
-		return err
-	}
-	// A listener cannot bind a port that a connection has, so connections are last.
-	for _, connections := range []bool{false, true} {
-		for i := range m.Descriptors {
-			d := &m.Descriptors[i]
-			if socket, ok := d.File.(*tcpSocket); d.File == nil || connections != (ok && socket.Connection != nil) {
-				continue
-			}
-			if err := d.File.fill(t, d); err != nil {
-				return err
-			}
-		}
-	}
-	return t.stub.run(t.pid)
-}
-
-// growTable makes room ahead, since a table that grows under several threads waits for RCU.
-func (k *descriptorKind) growTable(t *Standby, size uint64) error {
-	if size <= k.tableSize {
-		return nil
-	}
-	k.tableSize = size
-	limit := &t.limits[unix.RLIMIT_NOFILE]
-	limit[0] = limit[1]
-	t.stub.add(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.stub.place(bytesOf(limit)))
-	t.stub.add(unix.SYS_DUP3, 0, min(size, limit[1])-1, 0)
-	t.stub.add(unix.SYS_CLOSE, min(size, limit[1])-1)
-	return t.stub.run(t.pid)
 }

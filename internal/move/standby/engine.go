@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -20,10 +21,9 @@ import (
 // An Engine has what every move on a host shares. Opening one takes a few hundred milliseconds, so keep it. It is safe for
 // concurrent use.
 type Engine struct {
-	process, threads, areas, files, addresses, contexts *ebpf.Program
-	probe                                               *hidden.Probe
-	words                                               *peek.Reader
-	states                                              *kernelstate.Reader
+	process, threads, areas, files, oneFile, contexts *ebpf.Program
+	probe                                             *hidden.Probe
+	states                                            *kernelstate.Reader
 	// level is the depth of the caller's PID namespace.
 	level uint64
 	// landlockWord is the word of a thread's security data that holds its Landlock domain, or -1.
@@ -34,6 +34,8 @@ type Engine struct {
 	vectorsSize int
 	// processors are those that the mover may use.
 	processors []uint64
+	// tick is the length of a jiffy.
+	tick time.Duration
 }
 
 // Open fails on a host that cannot use standbys.
@@ -59,7 +61,10 @@ func (e *Engine) load() (err error) {
 	if e.files, err = loadIterator[fileRecord](b, overFiles); err != nil {
 		return err
 	}
-	if e.addresses, err = loadIterator[descriptorAddress](b, overFiles); err != nil {
+	if e.oneFile, err = loadFileReader(b); err != nil {
+		return err
+	}
+	if e.tick, err = readTick(); err != nil {
 		return err
 	}
 	if e.vectors, err = readVectorLayout(); err != nil {
@@ -71,11 +76,6 @@ func (e *Engine) load() (err error) {
 	if e.probe, err = hidden.NewProbe(0); err != nil {
 		return err
 	}
-	words, err := peek.NewReader()
-	if err != nil {
-		return err
-	}
-	e.words = &words
 	if e.states, err = kernelstate.Open(); err != nil {
 		return err
 	}
@@ -123,12 +123,9 @@ func (e *Engine) calibrate() error {
 
 // Close frees the engine, once its moves have ended.
 func (e *Engine) Close() error {
-	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.addresses.Close(), e.contexts.Close())
+	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.oneFile.Close(), e.contexts.Close())
 	if e.probe != nil {
 		err = errors.Join(err, e.probe.Close())
-	}
-	if e.words != nil {
-		err = errors.Join(err, e.words.Close())
 	}
 	if e.states != nil {
 		err = errors.Join(err, e.states.Close())
@@ -145,11 +142,6 @@ func readOne[T any](iterator *ebpf.Program, tid int) (record T, err error) {
 		return record, fmt.Errorf("thread %d has ended", tid)
 	}
 	return all[0], nil
-}
-
-// word reads one of the kernel's.
-func (e *Engine) word(address uint64, size int32) (uint64, error) {
-	return e.words.Follow(address, []peek.Field{{Size: size}})
 }
 
 func procPath(pid int, format string, args ...any) string {

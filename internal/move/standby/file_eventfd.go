@@ -30,6 +30,8 @@ func (e *eventCounter) read(s *Source, r *fileRecord) error {
 	return err
 }
 
+func (*eventCounter) hasSameEvents() bool { return true }
+
 func (e *eventCounter) open(table *descriptorTable, _ *descriptor) int {
 	return table.create(unix.SYS_EVENTFD2, 0, number(e.Semaphore)*unix.EFD_SEMAPHORE)
 }

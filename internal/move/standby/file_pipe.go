@@ -21,6 +21,9 @@ type pipeEnd struct {
 	Size int
 	// Data is what waits, if this end reads.
 	Data []byte
+
+	// reads is known only at the source.
+	reads bool
 }
 
 func claimsPipe(r *fileRecord) bool {
@@ -56,8 +59,12 @@ func (p *pipeEnd) read(s *Source, r *fileRecord) error {
 	if r.Flags&unix.O_WRONLY != 0 {
 		return nil
 	}
+	p.reads = true
 	return borrow(s.pidfd, r.fd(), p.peek)
 }
+
+// hasSameEvents is false of an end that writes, since the copy's data may be packed more closely than the source's.
+func (p *pipeEnd) hasSameEvents() bool { return p.reads }
 
 // peek copies what waits, and leaves it there.
 func (p *pipeEnd) peek(own int) error {

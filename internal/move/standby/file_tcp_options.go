@@ -3,101 +3,186 @@
 package standby
 
 import (
-	"bytes"
-	"errors"
+	"math"
 	"os"
-	"unsafe"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A socketOption is one that setsockopt takes as getsockopt gives it.
+// An optionRecord has the members behind the options that are carried. getsockopt would not tell a value that the program has
+// set from one that follows the host. The witness finds any other option, and any mistake here.
+type optionRecord struct {
+	Flags          uint64 `kernel:"private_data>socket:sk.__sk_common.skc_flags"`
+	ReuseAddress   uint64 `kernel:"(bit)private_data>socket:sk>sock_common:skc_reuse"`
+	ReusePort      uint64 `kernel:"(bit)private_data>socket:sk>sock_common:skc_reuseport"`
+	OnlyIPv6       uint64 `kernel:"(bit)private_data>socket:sk>sock_common:skc_ipv6only"`
+	Processor      uint64 `kernel:"private_data>socket:sk.__sk_common.skc_incoming_cpu"`
+	Locks          uint64 `kernel:"(bit)private_data>socket:sk>sock:sk_userlocks"`
+	SendBuffer     uint64 `kernel:"private_data>socket:sk.sk_sndbuf"`
+	ReceiveBuffer  uint64 `kernel:"private_data>socket:sk.sk_rcvbuf"`
+	Linger         uint64 `kernel:"private_data>socket:sk.sk_lingertime"`
+	SendTimeout    uint64 `kernel:"private_data>socket:sk.sk_sndtimeo"`
+	ReceiveTimeout uint64 `kernel:"private_data>socket:sk.sk_rcvtimeo"`
+	LowWater       uint64 `kernel:"private_data>socket:sk.sk_rcvlowat"`
+	Mark           uint64 `kernel:"private_data>socket:sk.sk_mark"`
+	Priority       uint64 `kernel:"private_data>socket:sk.sk_priority"`
+
+	InternetFlags uint64 `kernel:"private_data>socket:sk>inet_sock:inet_flags"`
+	TOS           uint64 `kernel:"private_data>socket:sk>inet_sock:tos"`
+	TTL           uint64 `kernel:"private_data>socket:sk>inet_sock:uc_ttl"`
+
+	UserTimeout uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_user_timeout"`
+	SYNRetries  uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_syn_retries"`
+	DeferAccept uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_accept_queue.rskq_defer_accept"`
+	FastOpen    uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_accept_queue.fastopenq.max_qlen"`
+
+	Nagle             uint64 `kernel:"(bit)private_data>socket:sk>tcp_sock:nonagle"`
+	TellsUnread       uint64 `kernel:"(bit)private_data>socket:sk>tcp_sock:recvmsg_inq"`
+	KeepAliveIdle     uint64 `kernel:"private_data>socket:sk>tcp_sock:keepalive_time"`
+	KeepAliveInterval uint64 `kernel:"private_data>socket:sk>tcp_sock:keepalive_intvl"`
+	KeepAliveProbes   uint64 `kernel:"private_data>socket:sk>tcp_sock:keepalive_probes"`
+	UnsentLowWater    uint64 `kernel:"private_data>socket:sk>tcp_sock:notsent_lowat"`
+	SegmentSize       uint64 `kernel:"private_data>socket:sk>tcp_sock:rx_opt.user_mss"`
+	WindowClamp       uint64 `kernel:"private_data>socket:sk>tcp_sock:window_clamp"`
+
+	Congestion   [2]uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_ca_ops.name"`
+	TrafficClass uint64    `kernel:"private_data>socket:sk>inet_sock:pinet6.tclass"`
+	HopLimit     uint64    `kernel:"private_data>socket:sk>inet_sock:pinet6.hop_limit"`
+}
+
+// These are SOCK_SNDBUF_LOCK and SOCK_RCVBUF_LOCK, which say that the program has chosen a buffer's size.
+const sendBufferLock, receiveBufferLock = 1, 2
+
+// A socketOption is a call of setsockopt.
 type socketOption struct {
-	level, number int
-	name          string
+	Level, Name int
+	Value       []byte
 }
 
-// socketOptions are carried for every TCP socket. Their places are in the stream. The witness finds any other.
-var socketOptions = []socketOption{
-	{unix.SOL_IPV6, unix.IPV6_V6ONLY, "IPV6_V6ONLY"},
-	{unix.SOL_SOCKET, unix.SO_REUSEADDR, "SO_REUSEADDR"},
-	{unix.SOL_SOCKET, unix.SO_REUSEPORT, "SO_REUSEPORT"},
-	{unix.SOL_SOCKET, unix.SO_KEEPALIVE, "SO_KEEPALIVE"},
-	{unix.SOL_SOCKET, unix.SO_LINGER, "SO_LINGER"},
-	{unix.SOL_SOCKET, unix.SO_RCVTIMEO, "SO_RCVTIMEO"},
-	{unix.SOL_SOCKET, unix.SO_SNDTIMEO, "SO_SNDTIMEO"},
-	{unix.SOL_SOCKET, unix.SO_RCVLOWAT, "SO_RCVLOWAT"},
-	{unix.SOL_SOCKET, unix.SO_OOBINLINE, "SO_OOBINLINE"},
-	{unix.SOL_SOCKET, unix.SO_MARK, "SO_MARK"},
-	{unix.SOL_IP, unix.IP_TOS, "IP_TOS"},
-	{unix.SOL_IP, unix.IP_FREEBIND, "IP_FREEBIND"},
-	{unix.SOL_IPV6, unix.IPV6_TCLASS, "IPV6_TCLASS"},
-	{unix.SOL_SOCKET, unix.SO_PRIORITY, "SO_PRIORITY"}, // It follows IP_TOS, which changes it.
-	{unix.SOL_TCP, unix.TCP_NODELAY, "TCP_NODELAY"},
-	{unix.SOL_TCP, unix.TCP_CORK, "TCP_CORK"},
-	{unix.SOL_TCP, unix.TCP_KEEPIDLE, "TCP_KEEPIDLE"},
-	{unix.SOL_TCP, unix.TCP_KEEPINTVL, "TCP_KEEPINTVL"},
-	{unix.SOL_TCP, unix.TCP_KEEPCNT, "TCP_KEEPCNT"},
-	{unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, "TCP_DEFER_ACCEPT"},
-	{unix.SOL_TCP, unix.TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT"},
-	{unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, "TCP_NOTSENT_LOWAT"},
-	{unix.SOL_TCP, unix.TCP_CONGESTION, "TCP_CONGESTION"},
+func intOption(level, name int, value uint64) socketOption {
+	return socketOption{level, name, bytesOf(new(int32(value)))}
 }
 
-// An optionValue is empty if the socket's family lacks the option.
-type optionValue []byte
+// An optionList gathers the options that a new socket lacks.
+type optionList []socketOption
 
-func (o socketOption) get(fd, family int) (optionValue, error) {
-	const largest = 16
-	if o.level == unix.SOL_IPV6 && family != unix.AF_INET6 {
-		return nil, nil
+func (l *optionList) add(level, name int, value, usual uint64) {
+	if value != usual {
+		*l = append(*l, intOption(level, name, value))
 	}
-	value, size := make(optionValue, largest), uint32(largest)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(o.level), uintptr(o.number), uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)
-	if errno != 0 {
-		return nil, os.NewSyscallError("getsockopt "+o.name, errno)
-	}
-	return value[:size], nil
 }
 
-// set leaves an option that already has the value, so that a default stays one. It reads any other back.
-func (o socketOption) set(fd, family int, wanted optionValue) error {
-	value, err := o.get(fd, family)
-	if err != nil || bytes.Equal(value, wanted) {
-		return err
+func (l *optionList) addTimeout(name int, ticks uint64, tick time.Duration) {
+	if ticks != math.MaxInt64 {
+		*l = append(*l, socketOption{unix.SOL_SOCKET, name, bytesOf(new(unix.NsecToTimeval(int64(ticks) * int64(tick))))})
 	}
-	if err := unix.SetsockoptString(fd, o.level, o.number, string(wanted)); err != nil {
-		return refuse("the standby's socket does not take %s: %v", o.name, err)
-	}
-	value, err = o.get(fd, family)
-	if err == nil && !bytes.Equal(value, wanted) {
-		return refuse("the standby's socket has another %s", o.name)
-	}
-	return err
 }
 
-func readOptions(fd, family int) (values []optionValue, err error) {
-	values = make([]optionValue, len(socketOptions))
-	for i, o := range socketOptions {
-		if values[i], err = o.get(fd, family); err != nil {
-			return nil, err
+func (o *optionRecord) congestion() string { return unix.ByteSliceToString(bytesOf(&o.Congestion)) }
+
+// lastingOptions are those that any TCP socket may have, and that it keeps from one connection to the next.
+func (r *socketRecord) lastingOptions(tick time.Duration) optionList {
+	const urgentInline, keepOpen, lingers = 2, 3, 4                  // These are bits of skc_flags.
+	const receivesErrors, freeBind, bindsNoPort = 9, 11, 18          // These are bits of inet_flags.
+	const unsetHops, congestionBits, noDelay, cork = 0xffff, 3, 0, 1 // The last two are bits of nonagle.
+	var l optionList
+	o := &r.Options
+	seconds := func(ticks uint64) uint64 { return uint64((time.Duration(ticks)*tick + time.Second/2) / time.Second) }
+	l.add(unix.SOL_SOCKET, unix.SO_REUSEPORT, o.ReusePort, 0)
+	l.add(unix.SOL_SOCKET, unix.SO_OOBINLINE, o.Flags>>urgentInline&1, 0)
+	l.add(unix.SOL_SOCKET, unix.SO_RCVLOWAT, o.LowWater, 1)
+	l.add(unix.SOL_SOCKET, unix.SO_MARK, o.Mark, 0)
+	l.addTimeout(unix.SO_SNDTIMEO, o.SendTimeout, tick)
+	l.addTimeout(unix.SO_RCVTIMEO, o.ReceiveTimeout, tick)
+	if o.Flags>>lingers&1 != 0 || o.Linger != 0 { // The time stays when the option is turned off.
+		for _, on := range []uint64{1, o.Flags >> lingers & 1} {
+			l = append(l, socketOption{unix.SOL_SOCKET, unix.SO_LINGER, bytesOf(&unix.Linger{Onoff: int32(on), Linger: int32(seconds(o.Linger))})})
 		}
 	}
-	return values, nil
+	l.add(unix.SOL_IP, unix.IP_RECVERR, o.InternetFlags>>receivesErrors&1, 0)
+	l.add(unix.SOL_IP, unix.IP_FREEBIND, o.InternetFlags>>freeBind&1, 0)
+	l.add(unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, o.InternetFlags>>bindsNoPort&1, 0)
+	l.add(unix.SOL_IP, unix.IP_TTL, o.TTL, unsetHops)
+	l.add(unix.SOL_IP, unix.IP_TOS, o.TOS&^congestionBits, 0)
+	if o.Priority != 0 || o.TOS&^congestionBits != 0 { // IP_TOS has changed it.
+		l = append(l, intOption(unix.SOL_SOCKET, unix.SO_PRIORITY, o.Priority))
+	}
+	if r.Family == unix.AF_INET6 {
+		l.add(unix.SOL_IPV6, unix.IPV6_TCLASS, o.TrafficClass&^congestionBits, 0)
+		l.add(unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS, o.HopLimit, unsetHops)
+	}
+	l.add(unix.SOL_TCP, unix.TCP_NODELAY, o.Nagle>>noDelay&1, 0)
+	l.add(unix.SOL_TCP, unix.TCP_CORK, o.Nagle>>cork&1, 0)
+	l.add(unix.SOL_TCP, unix.TCP_INQ, o.TellsUnread, 0)
+	l.add(unix.SOL_TCP, unix.TCP_USER_TIMEOUT, o.UserTimeout, 0)
+	l.add(unix.SOL_TCP, unix.TCP_SYNCNT, o.SYNRetries, 0)
+	l.add(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, o.UnsentLowWater, 0)
+	l.add(unix.SOL_TCP, unix.TCP_KEEPIDLE, seconds(o.KeepAliveIdle), 0)
+	l.add(unix.SOL_TCP, unix.TCP_KEEPINTVL, seconds(o.KeepAliveInterval), 0)
+	l.add(unix.SOL_TCP, unix.TCP_KEEPCNT, o.KeepAliveProbes, 0)
+	l.add(unix.SOL_SOCKET, unix.SO_KEEPALIVE, o.Flags>>keepOpen&1, 0)
+	return l
 }
 
-// setOptions passes over IPV6_V6ONLY for a connection, whose bind has decided it.
-func setOptions(fd, family int, values []optionValue, connected bool) error {
-	if len(values) != len(socketOptions) {
-		return errors.New("the stream has another list of sockets' options")
+// passingOptions are those that the end of a connection clears.
+func (r *socketRecord) passingOptions() (l optionList) {
+	l.add(unix.SOL_TCP, unix.TCP_MAXSEG, r.Options.SegmentSize, 0)
+	l.add(unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, r.Options.WindowClamp, 0)
+	return l
+}
+
+// portOptions are all those of a socket without a peer.
+func (r *socketRecord) portOptions(tick time.Duration) optionList {
+	const anyProcessor = math.MaxUint32
+	o, l := &r.Options, append(r.lastingOptions(tick), r.passingOptions()...)
+	l.add(unix.SOL_SOCKET, unix.SO_REUSEADDR, o.ReuseAddress, 0)
+	l.add(unix.SOL_SOCKET, unix.SO_INCOMING_CPU, o.Processor, anyProcessor)
+	if o.Locks&sendBufferLock != 0 {
+		l = append(l, intOption(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, o.SendBuffer/2)) // The kernel doubles it.
 	}
-	for i, o := range socketOptions {
-		if connected && o.level == unix.SOL_IPV6 && o.number == unix.IPV6_V6ONLY {
-			continue
-		}
-		if err := o.set(fd, family, values[i]); err != nil {
-			return err
+	if o.Locks&receiveBufferLock != 0 {
+		l = append(l, intOption(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, o.ReceiveBuffer/2))
+	}
+	if r.Family == unix.AF_INET6 { // The usual value is the host's.
+		l = append(l, intOption(unix.SOL_IPV6, unix.IPV6_V6ONLY, o.OnlyIPv6))
+	}
+	l.add(unix.SOL_TCP, unix.TCP_FASTOPEN, o.FastOpen, 0)
+	l.add(unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, secondsOfRetries(o.DeferAccept), 0)
+	return l
+}
+
+// secondsOfRetries returns how long so many repeats of a SYN-ACK take, which is how the kernel keeps TCP_DEFER_ACCEPT.
+func secondsOfRetries(retries uint64) (seconds uint64) {
+	const longestWait = 120
+	for wait := uint64(1); retries > 0; retries-- {
+		seconds += wait
+		wait = min(2*wait, longestWait)
+	}
+	return seconds
+}
+
+func setOptions(fd int, all []socketOption) error {
+	for _, o := range all {
+		if err := unix.SetsockoptString(fd, o.Level, o.Name, string(o.Value)); err != nil {
+			return refuse("the standby's socket does not take option %d of level %d: %v", o.Name, o.Level, err)
 		}
 	}
 	return nil
+}
+
+// setCongestion leaves a socket that already has the algorithm, so that a default stays one.
+func setCongestion(fd int, name string) error {
+	has, err := unix.GetsockoptString(fd, unix.SOL_TCP, unix.TCP_CONGESTION)
+	if err != nil || has == name {
+		return os.NewSyscallError("getsockopt", err)
+	}
+	return setOptions(fd, []socketOption{{unix.SOL_TCP, unix.TCP_CONGESTION, []byte(name)}})
+}
+
+// readTick returns the length of one of the kernel's jiffies.
+func readTick() (time.Duration, error) {
+	var tick unix.Timespec
+	err := unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick)
+	return time.Duration(tick.Nano()), os.NewSyscallError("clock_getres", err)
 }

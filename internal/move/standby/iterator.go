@@ -5,6 +5,7 @@ package standby
 import (
 	"reflect"
 	"strings"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -47,6 +48,20 @@ type emitter struct {
 	followed []peek.Field
 	// vectorsSize is the number of bytes that the tag "(vectors)" reads.
 	vectorsSize int32
+	// inPlace says that the context is the record, of which written counts the bytes that have been filled.
+	inPlace bool
+	written int16
+}
+
+// loadFileReader loads a program for [peek.Call], which fills a fileRecord that has only its descriptor and address. The caller
+// must know that the file stays open.
+func loadFileReader(b *peek.Builder) (*ebpf.Program, error) {
+	e := &emitter{Builder: b, structure: overFiles.structure, inPlace: true}
+	e.Add(asm.Mov.Reg(contextRegister, asm.R1), asm.LoadMem(objectRegister, contextRegister, int16(unsafe.Offsetof(fileRecord{}.Address)), asm.DWord))
+	e.fields(reflect.TypeFor[fileRecord]())
+	e.flush()
+	e.Add(asm.Mov.Imm(asm.R0, 0), asm.Return())
+	return e.LoadCallable("perch_standby")
 }
 
 func loadIterator[T any](b *peek.Builder, over iteration) (*ebpf.Program, error) {
@@ -83,8 +98,11 @@ func (e *emitter) fields(record reflect.Type) {
 		case tag == "(address)":
 			e.Add(asm.StoreMem(asm.RFP, e.take(8), objectRegister, asm.DWord))
 		case tag == "(descriptor)":
-			to := e.take(8)
-			e.Add(asm.LoadMem(asm.R1, contextRegister, descriptorOffset, asm.Word), asm.StoreMem(asm.RFP, to, asm.R1, asm.DWord))
+			to, from := e.take(8), int16(descriptorOffset)
+			if e.inPlace {
+				from = int16(field.Offset)
+			}
+			e.Add(asm.LoadMem(asm.R1, contextRegister, from, asm.Word), asm.StoreMem(asm.RFP, to, asm.R1, asm.DWord))
 		case strings.HasPrefix(tag, "(bit)"):
 			e.bit(strings.TrimPrefix(tag, "(bit)"))
 		default:
@@ -132,8 +150,15 @@ func (e *emitter) take(size int32) int16 {
 	return int16(e.used - size - scratchSize)
 }
 
-// flush appends the scratch to the iterator's output.
+// flush appends the scratch to the output.
 func (e *emitter) flush() {
+	if e.inPlace {
+		for at := int16(0); at < int16(e.used); at += 8 {
+			e.Add(asm.LoadMem(asm.R1, asm.RFP, at-scratchSize, asm.DWord), asm.StoreMem(contextRegister, e.written+at, asm.R1, asm.DWord))
+		}
+		e.written, e.used = e.written+int16(e.used), 0
+		return
+	}
 	e.Add(
 		asm.LoadMem(asm.R1, contextRegister, 0, asm.DWord), asm.LoadMem(asm.R1, asm.R1, 0, asm.DWord),
 		asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, -scratchSize), asm.Mov.Imm(asm.R3, e.used),
@@ -172,17 +197,18 @@ func (e *emitter) word(way []peek.Field) int16 {
 	return to
 }
 
-// bit takes a tag such as "signal>signal_struct:name", or just the name of one of the structure's own.
+// bit reads a member of at most eight bits. It takes a tag such as "signal>signal_struct:name", or just the name of one of the
+// structure's own.
 func (e *emitter) bit(tag string) {
 	var way []peek.Field
 	structure, name := e.structure, tag
-	if pointer, rest, isFar := strings.Cut(tag, ">"); isFar {
-		way = e.findWay(pointer)
-		structure, name, _ = strings.Cut(rest, ":")
+	if last := strings.LastIndex(tag, ">"); last >= 0 {
+		way = e.findWay(tag[:last])
+		structure, name, _ = strings.Cut(tag[last+1:], ":")
 	}
-	holder, shift := e.FindBit(structure, name)
-	to := e.word(append(way, holder))
-	e.Add(asm.RSh.Imm(asm.R3, shift), asm.And.Imm(asm.R3, 1), asm.StoreMem(asm.RFP, to, asm.R3, asm.DWord))
+	bits := e.FindBits(structure, name)
+	to := e.word(append(way, bits.Holder))
+	e.Add(asm.RSh.Imm(asm.R3, bits.Shift), asm.And.Imm(asm.R3, bits.Mask), asm.StoreMem(asm.RFP, to, asm.R3, asm.DWord))
 }
 
 func (e *emitter) member(way []peek.Field, read, size int32) {

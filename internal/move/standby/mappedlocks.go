@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/peek"
+	"perch.example/perch/internal/linux/kernelstate"
 )
 
 // mappedLockKind carries the locks that mappings keep. An flock or an OFD lock belongs to an open file, and so lasts for as
@@ -39,9 +39,7 @@ func (mappedLockKind) send(s *Source) error {
 			continue
 		}
 		l := mappedLock{File: r.File, Operation: unix.LOCK_SH}
-		if l.FD, err = s.descriptorOf(r.File.Open); err != nil {
-			return err
-		}
+		l.FD = s.descriptorOf(r.File.Open)
 		if l.FD == noFile && (len(locks) > 1 || !locks[0].Whole) {
 			return refuse("only the mapping at %#x keeps a lock on a part of its file", r.Start)
 		}
@@ -53,19 +51,13 @@ func (mappedLockKind) send(s *Source) error {
 	return s.put(all)
 }
 
-// A descriptorAddress is the least that can be read of a descriptor.
-type descriptorAddress struct {
-	FD      uint64 `kernel:"(descriptor)"`
-	Address uint64 `kernel:"(address)"`
-}
-
-// descriptorOf returns one that has an open file, or noFile.
-func (s *Source) descriptorOf(address uint64) (int, error) {
-	all, err := peek.OfProcess[descriptorAddress](s.engine.addresses, s.pid)
-	if i := slices.IndexFunc(all, func(d descriptorAddress) bool { return d.Address == address }); i >= 0 {
-		return int(all[i].FD), err
+// descriptorOf returns the first that has an open file in the frozen source, or noFile.
+func (s *Source) descriptorOf(address uint64) int {
+	all := s.observation.snapshot.Files()
+	if i := slices.IndexFunc(all, func(f kernelstate.File) bool { return f.Address == address }); i >= 0 {
+		return all[i].FD
 	}
-	return noFile, err
+	return noFile
 }
 
 func (mappedLockKind) receive(t *Standby) error {

@@ -186,7 +186,7 @@ func TestUnacknowledgedDataNeedsTheCallersGuard(t *testing.T) {
 	k.clients = k.clients[1:]
 	eventually(t, "the task has filled its client's window", func() bool {
 		return slices.ContainsFunc(must(peek.OfProcess[fileRecord](k.engine.files, k.pid)), func(r fileRecord) bool {
-			return claimsTCP(&r) && uint32(r.Socket.Written-r.Socket.Acked) > 0 && r.Socket.SendWindow == 0
+			return claimsConnection(&r) && r.Socket.Connection.Written != r.Socket.Connection.Acked && r.Socket.Connection.SendWindow == 0
 		})
 	})
 	k.mustRefuse("unacknowledged data")

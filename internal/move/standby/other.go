@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"sync/atomic"
 )
 
@@ -20,9 +21,10 @@ type (
 	Standby       struct{}
 	Identity      struct{ Program string }
 	SourceOptions struct {
-		Streams      [3]string
-		Contained    bool
-		BeforeRepair func() error
+		Streams         [3]string
+		Contained       bool
+		AdmitConnection func(local, remote netip.AddrPort) error
+		BeforeRepair    func() error
 	}
 	TargetOptions struct {
 		Launch     func(Identity) (int, error)

@@ -26,7 +26,6 @@ type processRecord struct {
 	Membarrier     uint64 `kernel:"mm.membarrier_state|"`
 	ProtectionKeys uint64 `kernel:"mm.context.pkey_allocation_map|"`
 	TableSize      uint64 `kernel:"files.fdt.max_fds"`
-	CloseOnExec    uint64 `kernel:"files.fdt.close_on_exec"`
 	// Before Linux 6.13 the timers are in a circular list, whose head points to itself if it is empty.
 	Timer        uint64 `kernel:"signal.posix_timers.first|"`
 	OldTimer     uint64 `kernel:"signal.posix_timers.next|"`

@@ -189,7 +189,7 @@ func (k *task) exchange(client *os.File, line string) string {
 	check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_QUICKACK, 1))
 	eventually(k, "the answer is acknowledged", func() bool {
 		for _, r := range must(peek.OfProcess[fileRecord](k.engine.files, k.pid)) {
-			if claimsTCP(&r) && r.Socket.State == unix.BPF_TCP_ESTABLISHED && r.Socket.Acked != r.Socket.Written {
+			if claimsConnection(&r) && r.Socket.State == unix.BPF_TCP_ESTABLISHED && !r.Socket.isPlain() {
 				return false
 			}
 		}

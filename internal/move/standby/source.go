@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type SourceOptions struct {
 	Streams [streamCount]string
 	// Contained says that the task is a container's. Any other must share the same namespaces with its parent at both ends.
 	Contained bool
+	// AdmitConnection, unless it is nil, is shown the ends of each new connection, with IPv4's mapped. Its error is a refusal.
+	AdmitConnection func(local, remote netip.AddrPort) error
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.
@@ -71,6 +74,7 @@ type Source struct {
 	// The rest is this round's, and is left by each kind for the later ones.
 	frozen      bool
 	observation *observation
+	packetClock uint32
 	process     processRecord
 	threads     sourceThreads
 	survey

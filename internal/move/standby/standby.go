@@ -57,8 +57,9 @@ type Standby struct {
 	founder, founderID int
 	// limits are those on resources that the standby has now.
 	limits [16][2]uint64
-	// connections are the descriptors that would tell their peers of a close.
-	connections []int
+	// connections are the descriptors that would tell their peers of a close, and changed those that the last round with an
+	// observation has made or renewed.
+	connections, changed map[int]bool
 	// decision takes whether to release it, and outcome gives the result.
 	decision chan bool
 	outcome  chan error
@@ -79,7 +80,7 @@ type Standby struct {
 func (e *Engine) Receive(from io.Reader, options TargetOptions) (*Standby, error) {
 	t := &Standby{
 		engine: e, options: options, pidfd: -1, stream: bufio.NewReaderSize(from, streamBuffer),
-		decision: make(chan bool), outcome: make(chan error),
+		connections: map[int]bool{}, changed: map[int]bool{}, decision: make(chan bool), outcome: make(chan error),
 	}
 	t.decoder = gob.NewDecoder(t.stream)
 	go func() { t.outcome <- spare.Thread(t.serve) }()
@@ -178,9 +179,8 @@ func (t *Standby) kill() error {
 	if t.pid == 0 {
 		return nil
 	}
-	for _, fd := range t.connections {
-		// A socket in repair mode closes without a packet. If this fails, the standby has already gone.
-		_ = borrow(t.pidfd, fd, func(own int) error { return unix.SetsockoptInt(own, unix.SOL_TCP, unix.TCP_REPAIR, 1) })
+	for fd := range t.connections {
+		_ = t.silence(fd) // If this fails, the standby has already gone.
 	}
 	if err := unix.Kill(t.pid, unix.SIGKILL); err != nil {
 		return os.NewSyscallError("kill", err)

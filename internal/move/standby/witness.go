@@ -71,13 +71,20 @@ func (o *observation) take(reader *kernelstate.Reader, pid int, frozen bool) err
 			return refuseDifferences(found)
 		}
 		lasting = slices.DeleteFunc(found, func(d kernelstate.Difference) bool {
-			return d.Kind == kernelstate.Unreadable || look > 0 && !slices.Contains(lasting, d)
+			endsAtStop := strings.HasPrefix(d.Member, "pi_") || strings.HasPrefix(d.Member, "futex.pi_") // A thread waits for a futex.
+			return d.Kind == kernelstate.Unreadable || endsAtStop || look > 0 && !slices.Contains(lasting, d)
 		})
 		if len(lasting) == 0 {
 			break
 		}
 	}
 	return refuseDifferences(lasting)
+}
+
+// await returns the snapshot, or the refusal for its obstacles.
+func (o *observation) await() (*kernelstate.Snapshot, error) {
+	<-o.done
+	return &o.snapshot, o.err
 }
 
 // refuseDifferences returns nil if there are none.
@@ -100,7 +107,8 @@ func refuseDifferences(all []kernelstate.Difference) error {
 type witnessKind struct {
 	// source is the last snapshot that has been sent, or received.
 	source *kernelstate.Snapshot
-	own    kernelstate.Snapshot
+	// own is the standby's last snapshot, and spare the one before.
+	own, spare kernelstate.Snapshot
 	// suspects are the differences of the round before.
 	suspects map[kernelstate.Difference]bool
 }
@@ -119,12 +127,12 @@ func (k *witnessKind) send(s *Source) error {
 	if err := s.stream.Flush(); err != nil {
 		return err
 	}
-	<-o.done
-	if o.err != nil {
-		return o.err
+	snapshot, err := o.await()
+	if err != nil {
+		return err
 	}
-	m := witnessMessage{Snapshot: o.snapshot.Encode(nil, k.source), Options: o.options}
-	k.source = &o.snapshot
+	m := witnessMessage{Snapshot: snapshot.Encode(nil, k.source), Options: o.options}
+	k.source = snapshot
 	return s.put(m)
 }
 
@@ -136,24 +144,29 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	if k.source, err = kernelstate.Decode(m.Snapshot, k.source); err != nil {
 		return err
 	}
-	if err := t.engine.states.Take(t.pid, &k.own, m.Options); err != nil {
+	// Nothing but the mover changes a connection of the standby's. If its keep-alive timer has fired, the source's has too.
+	k.own, k.spare = k.spare, k.own
+	unchanged := kernelstate.Unchanged{Since: &k.spare, Has: func(fd int) bool { return t.connections[fd] && !t.changed[fd] }}
+	if err := t.engine.states.Retake(t.pid, &k.own, m.Options, unchanged); err != nil {
 		return refuse("%v", err)
 	}
 	if t.frozen {
 		return refuseDifferences(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen))
 	}
-	return k.judgeRound(kernelstate.Compare(k.source, &k.own, kernelstate.Running))
+	return k.judgeRound(t, kernelstate.Compare(k.source, &k.own, kernelstate.Running))
 }
 
 // judgeRound refuses a difference that no kind will mend, once it has been seen in two rounds.
-func (k *witnessKind) judgeRound(found []kernelstate.Difference) error {
+func (k *witnessKind) judgeRound(t *Standby, found []kernelstate.Difference) error {
 	found = slices.DeleteFunc(found, mayBeMended)
 	earlier := k.suspects
 	k.suspects = make(map[kernelstate.Difference]bool, len(found))
 	for _, d := range found {
 		k.suspects[d] = true
 	}
-	return refuseDifferences(slices.DeleteFunc(found, func(d kernelstate.Difference) bool { return !earlier[d] }))
+	return refuseDifferences(slices.DeleteFunc(found, func(d kernelstate.Difference) bool {
+		return !earlier[d] || d.Entry.Class == kernelstate.Descriptor && t.changed[int(d.Entry.Number)]
+	}))
 }
 
 // mendedMembers has the starts of the names of those members that a kind sets. It may do so only in the freeze, or the source
@@ -169,8 +182,11 @@ var mendedMembers = map[kernelstate.Class][]string{
 	},
 }
 
-// mayBeMended is true of whole entries too, which come and go, and of areas and descriptors.
+// mayBeMended is true of whole entries too, which come and go, and of all but those descriptors that are made early.
 func mayBeMended(d kernelstate.Difference) bool {
+	if d.Entry.Class == kernelstate.Descriptor {
+		return d.Entry.Number < streamCount || d.Member == "" || d.Kind.IsObstacle()
+	}
 	members, isCompared := mendedMembers[d.Entry.Class]
 	if !isCompared || d.Member == "" || d.Kind.IsObstacle() {
 		return true

@@ -1,0 +1,147 @@
+//go:build amd64
+
+package standby
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover/tcprepair"
+)
+
+// A descriptorReceiver is the target's half of descriptorKind.
+type descriptorReceiver struct {
+	tableSize uint64
+	table     *descriptorTable
+}
+
+func (k *descriptorReceiver) receive(t *Standby) error {
+	var m descriptorMessage
+	if err := t.get(&m); err != nil {
+		return err
+	}
+	if k.table == nil {
+		k.table = newDescriptorTable(t.stub)
+	}
+	if err := k.growTable(t, m.TableSize); err != nil || !m.IsObserved {
+		return err
+	}
+	clear(t.changed)
+	if err := k.close(t, m.Closed); err != nil {
+		return err
+	}
+	if err := k.open(t, m.Descriptors); err != nil {
+		return err
+	}
+	if err := fillFiles(t, &m); err != nil {
+		return err
+	}
+	for _, call := range fromBytes[watchCall](m.Watches) {
+		call.add(t.stub)
+	}
+	return t.stub.run(t.pid)
+}
+
+// close leaves its calls for open to make.
+func (k *descriptorReceiver) close(t *Standby, all []int) error {
+	for _, fd := range all {
+		if t.connections[fd] {
+			if err := t.silence(fd); err != nil {
+				return err
+			}
+			delete(t.connections, fd)
+		}
+		t.stub.add(unix.SYS_CLOSE, uint64(fd))
+		k.table.mark(fd, false)
+	}
+	return nil
+}
+
+func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
+	k.table.expect(all)
+	caller := t.pid
+	for i := range all {
+		d := &all[i]
+		if next := t.threadLike(d.Opener); next != caller {
+			if err := t.stub.run(caller); err != nil {
+				return err
+			}
+			caller = next
+		}
+		k.table.add(d)
+		t.changed[d.FD] = true
+	}
+	if t.frozen {
+		closeLackingStreams(t.stub, all)
+	}
+	return t.stub.run(caller)
+}
+
+// fillFiles leaves connections to the last, since another socket might not bind a port that one of them has.
+func fillFiles(t *Standby, m *descriptorMessage) error {
+	jobs := make([]func() error, 0, len(m.Descriptors)+len(m.Renewals))
+	for i := range m.Descriptors {
+		d := &m.Descriptors[i]
+		switch file := d.File.(type) {
+		case nil:
+		case *connection:
+			t.connections[d.FD] = true
+			jobs = append(jobs, func() error { return file.fill(t, d) })
+		default:
+			if err := file.fill(t, d); err != nil {
+				return err
+			}
+		}
+	}
+	for i := range m.Renewals {
+		r := &m.Renewals[i]
+		t.changed[r.FD] = true
+		jobs = append(jobs, func() error { return r.Connection.restore(t, r.FD, tcprepair.Vacate) })
+	}
+	if !t.frozen { // No task waits, and another may need the processors for its freeze.
+		return runAll(jobs)
+	}
+	return spread(jobs)
+}
+
+// spread shares jobs of some microseconds each among a few processors.
+func spread(jobs []func() error) error {
+	const leastShare, mostThreads = 32, 4
+	threads := min(len(jobs)/leastShare, runtime.GOMAXPROCS(0), mostThreads)
+	if threads < 2 {
+		return runAll(jobs)
+	}
+	var group errgroup.Group
+	for share := range slices.Chunk(jobs, (len(jobs)+threads-1)/threads) {
+		group.Go(func() error { return runAll(share) })
+	}
+	return group.Wait()
+}
+
+func runAll(jobs []func() error) error {
+	for _, job := range jobs {
+		if err := job(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// growTable makes room ahead, since a table that grows under several threads waits for RCU.
+func (k *descriptorReceiver) growTable(t *Standby, size uint64) error {
+	if size <= k.tableSize {
+		return nil
+	}
+	k.tableSize = size
+	limit := &t.limits[unix.RLIMIT_NOFILE]
+	limit[0] = limit[1]
+	t.stub.add(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, t.stub.place(bytesOf(limit)))
+	if last := min(size, limit[1]) - 1; !k.table.has(int(last)) {
+		t.stub.add(unix.SYS_DUP3, 0, last, 0)
+		t.stub.add(unix.SYS_CLOSE, last)
+	}
+	return t.stub.run(t.pid)
+}

@@ -1,0 +1,215 @@
+//go:build amd64
+
+package standby
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/peek"
+)
+
+// A sentDescriptor is what the source knows of one of the standby's.
+type sentDescriptor struct {
+	isOpen   bool
+	original int
+	// isEarly says that the rounds make it, and isKept that the standby had it before this round.
+	isEarly, isKept bool
+	isConnection    bool
+	hasSameEvents   bool
+	// version is what the source's was just before it was read. isExact says that the copy has all of that.
+	version kernelstate.Version
+	isExact bool
+}
+
+// A descriptorSender is the source's half of descriptorKind.
+type descriptorSender struct {
+	hasSentSamples bool
+	// sent has a place for each descriptor.
+	sent    []sentDescriptor
+	watches []kernelstate.EpollWatch
+
+	// The rest is this round's. records are a running source's, in order, and pipes those of a frozen source's pipes.
+	message        descriptorMessage
+	records, pipes []fileRecord
+}
+
+func (k *descriptorSender) at(fd int) *sentDescriptor {
+	if fd < 0 || fd >= len(k.sent) {
+		return new(sentDescriptor)
+	}
+	return &k.sent[fd]
+}
+
+// hasFile reports whether a descriptor leads to the file that has some original.
+func (k *descriptorSender) hasFile(fd, original int) bool {
+	return k.at(fd).isOpen && k.at(fd).original == original
+}
+
+func (k *descriptorSender) send(s *Source) error {
+	k.message = descriptorMessage{TableSize: s.process.TableSize, IsObserved: s.observation != nil}
+	if !k.hasSentSamples {
+		k.hasSentSamples, k.message.Samples = true, []openFile{new(givenStream)}
+		for _, t := range fileTypes {
+			k.message.Samples = append(k.message.Samples, t.empty())
+		}
+	}
+	if s.observation != nil {
+		if err := k.addChanges(s); err != nil {
+			return err
+		}
+	}
+	return s.putNow(&k.message)
+}
+
+func (k *descriptorSender) addChanges(s *Source) (err error) {
+	// Whatever is read after the snapshot is at least as new, so a later change will show in the next one.
+	snapshot, unfit := s.observation.await()
+	if !s.frozen {
+		if err := k.readRunning(s); err != nil {
+			return err
+		}
+	}
+	if unfit != nil {
+		return unfit
+	}
+	if s.packetClock, err = readPacketClock(); err != nil {
+		return err
+	}
+	files := snapshot.Files()
+	if len(files) > 0 && files[len(files)-1].FD >= len(k.sent) {
+		k.sent = append(k.sent, make([]sentDescriptor, files[len(files)-1].FD+1-len(k.sent))...)
+	}
+	for fd := range k.sent {
+		if len(files) == 0 || files[0].FD != fd {
+			k.close(fd)
+			continue
+		}
+		if err := k.add(s, &files[0], snapshot.VersionOf(&files[0])); err != nil {
+			return err
+		}
+		files = files[1:]
+	}
+	if err := checkPipes(s, k.pipes); err != nil {
+		return err
+	}
+	plan := watchPlan{descriptors: k, frozen: s.frozen, had: k.watches, has: make([]kernelstate.EpollWatch, 0, len(snapshot.Watches()))}
+	err = plan.addAll(snapshot.Watches())
+	k.records, k.watches, k.message.Watches = nil, plan.has, bytesOfAll(plan.calls)
+	return err
+}
+
+// readRunning reads the records of a running source, and checks their types. Only an iterator holds such a process's files.
+func (k *descriptorSender) readRunning(s *Source) (err error) {
+	if k.records, err = peek.OfProcess[fileRecord](s.engine.files, s.pid); err != nil {
+		return err
+	}
+	for i := range k.records {
+		if _, err := s.claimOrRefuse(&k.records[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Source) claimOrRefuse(r *fileRecord) (openFile, error) {
+	file := s.claim(r)
+	if file == nil || r.Flags&unix.O_ASYNC != 0 {
+		name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // The name is only for people.
+		return nil, refuse("descriptor %d is %s, of a type or with a setting that is not carried", r.FD, name)
+	}
+	return file, nil
+}
+
+// recordOf takes descriptors in rising order. It returns nil for one that a running source has closed since its snapshot.
+func (k *descriptorSender) recordOf(s *Source, f *kernelstate.File) (*fileRecord, error) {
+	if s.frozen {
+		r := &fileRecord{FD: uint64(f.FD), Address: f.Address}
+		return r, peek.Call(s.engine.oneFile, r)
+	}
+	for len(k.records) > 0 && k.records[0].fd() < f.FD {
+		k.records = k.records[1:]
+	}
+	if len(k.records) == 0 || k.records[0].fd() != f.FD || k.records[0].Address != f.Address {
+		return nil, nil
+	}
+	return &k.records[0], nil
+}
+
+func (k *descriptorSender) close(fd int) {
+	if k.sent[fd].isEarly {
+		k.message.Closed = append(k.message.Closed, fd)
+	}
+	k.sent[fd] = sentDescriptor{}
+}
+
+// add brings one descriptor up to date.
+func (k *descriptorSender) add(s *Source, f *kernelstate.File, version kernelstate.Version) error {
+	sent := &k.sent[f.FD]
+	sent.isKept = sent.isEarly
+	if sent.isExact && sent.version == version {
+		return nil
+	}
+	r, err := k.recordOf(s, f)
+	if err != nil {
+		return err
+	}
+	if r != nil && sent.isConnection && sent.version.Settings == version.Settings && claimsConnection(r) {
+		return k.renew(s, r, version)
+	}
+	k.close(f.FD)
+	*sent = sentDescriptor{isOpen: true, original: f.Original, version: version}
+	if r == nil {
+		return nil
+	}
+	return k.create(s, f, r)
+}
+
+// renew leaves a busy connection for the freeze, since it will have moved on again by then.
+func (k *descriptorSender) renew(s *Source, r *fileRecord, version kernelstate.Version) error {
+	sent := &k.sent[r.FD]
+	sent.version, sent.isExact = version, r.Socket.isQuiet()
+	if !s.frozen && !sent.isExact {
+		return nil
+	}
+	next := renewal{FD: r.fd()}
+	err := next.Connection.readState(s, r)
+	sent.hasSameEvents, k.message.Renewals = next.Connection.hasSameEvents(), append(k.message.Renewals, next)
+	return err
+}
+
+func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord) error {
+	file, err := s.claimOrRefuse(r)
+	if err != nil {
+		return err
+	}
+	sent := &k.sent[f.FD]
+	if !s.frozen {
+		early, mayBeEarly := file.(earlyFile)
+		sent.isEarly = mayBeEarly && early.canBeEarly(r) && f.FD >= streamCount && f.Original == f.FD
+		if !sent.isEarly {
+			return nil
+		}
+		_, sent.isConnection = file.(*connection)
+		sent.isExact = !sent.isConnection || r.Socket.isQuiet()
+	}
+	if s.frozen && r.Magic == unix.PIPEFS_MAGIC {
+		k.pipes = append(k.pipes, *r)
+	}
+	d := descriptor{FD: f.FD, Original: f.Original, Flags: r.Flags, Opener: r.Opener, CloseOnExec: f.CloseOnExec}
+	if f.Original == f.FD {
+		if err := file.read(s, r); err != nil {
+			return err
+		}
+		d.File = file
+		if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC && !s.isGiven(r) {
+			d.Owner = [2]uint64{r.User, r.Group}
+		}
+		pollable, isPollable := file.(pollableFile)
+		sent.hasSameEvents = isPollable && pollable.hasSameEvents()
+	}
+	k.message.Descriptors = append(k.message.Descriptors, d)
+	return nil
+}
