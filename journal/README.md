@@ -26,6 +26,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [store-state](store-state.md) | What the store replicates |
 | [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |
 | [editions](editions.md) | Changing the rules of commands while old entries replay as they first ran |
+| [pinned-majority](pinned-majority.md) | Going on when one replica is dead and another reboots: a design, its model, and what cannot be done |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
 | [rival-disks](rival-disks.md) | Why one bad disk never outranks a majority |
 | [slow-links](slow-links.md) | Bulk data between replicas |
