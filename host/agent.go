@@ -201,6 +201,7 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 		Fenced:    func() { a.halt(ErrReplaced) },
 		Releasing: a.runtime.Occupy,
 		MTUTo:     func(to addr.Locator) int { return transport.MTU(cfg.Listen, to) },
+		Lag:       func(lane int, now time.Time) time.Duration { return a.loop.Lanes()[lane].Lag(now) },
 	}
 	for _, lane := range a.loop.Lanes() {
 		core.Lanes = append(core.Lanes, lane)

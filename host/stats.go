@@ -30,6 +30,8 @@ type Stats struct {
 	Silences, Retries uint64
 	// Repairs counts the packets that were sent again for want of a receipt.
 	Repairs uint64
+	// Absorbed counts the packets that a transport sent again while the host still had them, and that went no further.
+	Absorbed uint64
 	// Echoes counts those that took a datagram of their own, and Duplicates the copies that were kept from tasks.
 	Echoes, Duplicates uint64
 	// GapsAbandoned counts the times that lost bulletins could not be had again.
@@ -86,6 +88,6 @@ func (a *Agent) Stats() Stats {
 		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent,
 		Silences: core.Silences, Retries: core.Retries, Repairs: core.Repairs, Echoes: core.Echoes, Duplicates: core.Duplicates,
 		CacheLimit: cmp.Or(a.cfg.CacheEntries, cache.DefaultLimit), GapsAbandoned: core.GapsAbandoned, FreezeTimes: core.FreezeTimes,
-		Drops: drops, Streams: streams, Failovers: core.Failovers, Gateway: passed,
+		Drops: drops, Streams: streams, Absorbed: core.Absorbed, Failovers: core.Failovers, Gateway: passed,
 	}
 }

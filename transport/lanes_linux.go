@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -31,6 +32,9 @@ type PolledConn interface {
 	// Receive hands over some of what has arrived, as PacketConn.Serve does, and reports whether more may be there.
 	// congested says that the network marked the batch with ECN's CE. It never blocks, and must not overlap or follow Close.
 	Receive(handle func(batch [][]byte, congested bool)) (more bool, err error)
+	// Arrived returns when the last datagram that Receive has handed over reached the socket, by the wall clock. It is
+	// the zero time if that is unknown. Only Receive's caller may ask.
+	Arrived() time.Time
 	// Send is PacketConn's.
 	Send(batch []Datagram) (dropped int)
 	// Backlog returns about how many bytes, sent from this address's Ports, still wait for the link.
@@ -49,6 +53,7 @@ func (osNetwork) ListenLanes(l addr.Locator, lanes int) ([]PolledConn, error) {
 	growDescriptorTable(sockets[0].fd)
 	conns, ports := make([]PolledConn, len(sockets)), &sourcePorts{main: sockets[0]}
 	for i, s := range sockets {
+		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, a host seems never to lag
 		conns[i] = laneConn{s, ports}
 	}
 	return conns, nil
@@ -84,6 +89,8 @@ type laneConn struct {
 func (c laneConn) Receive(handle func([][]byte, bool)) (more bool, err error) {
 	return c.receive(handle)
 }
+
+func (c laneConn) Arrived() time.Time { return c.arrived }
 
 func (c laneConn) Send(batch []Datagram) (dropped int) { return c.ports.send(batch) }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,9 +16,16 @@ const readSlot = 1<<16 + 192
 type readBatch struct {
 	headers  [batchSize]mmsghdr
 	vectors  [batchSize]unix.Iovec
-	controls [batchSize][2]control
+	controls [batchSize]readControls
 	packets  [][]byte
 	buffers  []byte
+}
+
+// readControls has room for all that the kernel says of one message: its arrival, the size of its datagrams, and its IP class.
+type readControls struct {
+	_ unix.Cmsghdr
+	_ unix.Timespec
+	_ [2]control
 }
 
 var readBatches = freeList[readBatch]{init: func(b *readBatch) {
@@ -37,8 +45,9 @@ var readBatches = freeList[readBatch]{init: func(b *readBatch) {
 	}
 }}
 
-// receive hands over what one system call reads, and reports whether the socket may hold more.
-func receive(fd uintptr, handle func([][]byte, bool)) (more bool, err error) {
+// receive hands over what one system call reads, and reports whether the socket may hold more. Before each call of
+// handle it sets arrived, if the socket stamps its messages.
+func receive(fd uintptr, arrived *time.Time, handle func([][]byte, bool)) (more bool, err error) {
 	b := readBatches.get()
 	defer readBatches.put(b)
 	n, errno := mmsg(unix.SYS_RECVMMSG, fd, b.headers[:])
@@ -50,12 +59,15 @@ func receive(fd uintptr, handle func([][]byte, bool)) (more bool, err error) {
 	}
 	var marked bool
 	for i := range n {
-		size, congested := b.controlsOf(i)
+		size, congested, stamp := b.controlsOf(i)
 		if len(b.packets) >= batchSize || len(b.packets) > 0 && congested != marked {
 			handle(b.packets, marked)
 			b.packets = b.packets[:0]
 		}
 		marked = congested
+		if stamp != nil {
+			*arrived = time.Unix(stamp.Unix())
+		}
 		b.split(b.buffers[i*readSlot:][:b.headers[i].len], size)
 	}
 	handle(b.packets, marked)
@@ -63,21 +75,26 @@ func receive(fd uintptr, handle func([][]byte, bool)) (more bool, err error) {
 	return n == batchSize, nil
 }
 
-// controlsOf returns the size of one message's datagrams and its ECN mark, and readies its header for the next call.
-func (b *readBatch) controlsOf(i int) (size int, congested bool) {
+// controlsOf returns the size of one message's datagrams, its ECN mark and any stamp of its arrival. It readies the
+// message's header for the next call.
+func (b *readBatch) controlsOf(i int) (size int, congested bool, stamp *unix.Timespec) {
 	const ce = 3
 	h := &b.headers[i]
 	size = int(h.len)
-	for _, c := range b.controls[i][:(int(h.hdr.Controllen)+controlSize-1)/controlSize] {
+	for at := 0; at < int(h.hdr.Controllen); {
+		c := (*control)(unsafe.Add(unsafe.Pointer(&b.controls[i]), at))
 		switch {
 		case c.hdr.Level == unix.SOL_UDP && c.hdr.Type == unix.UDP_GRO:
 			size = max(1, int(binary.NativeEndian.Uint32(c.data[:])))
 		case c.hdr.Level == unix.SOL_IP && c.hdr.Type == unix.IP_TOS:
 			congested = c.data[0]&ce == ce
+		case c.hdr.Level == unix.SOL_SOCKET && c.hdr.Type == unix.SCM_TIMESTAMPNS:
+			stamp = (*unix.Timespec)(unsafe.Pointer(&c.data))
 		}
+		at += unix.CmsgSpace(int(c.hdr.Len) - unix.SizeofCmsghdr)
 	}
 	h.hdr.SetControllen(int(unsafe.Sizeof(b.controls[i])))
-	return size, congested
+	return size, congested, stamp
 }
 
 // split adds the datagrams of one message to the packets.

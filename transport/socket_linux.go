@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -53,6 +54,8 @@ type Socket struct {
 	fd   int
 	file *os.File // in blocking mode, which keeps it out of Go's poller
 	raw  syscall.RawConn
+
+	arrived time.Time // the latest datagram that was read, if the socket stamps them; belongs to its reader
 
 	counting  sync.Mutex
 	overflows uint64
@@ -108,7 +111,7 @@ func (s *Socket) Receive(handle func(batch [][]byte)) (more bool, err error) {
 }
 
 func (s *Socket) receive(handle func([][]byte, bool)) (more bool, err error) {
-	if more, err = receive(uintptr(s.fd), handle); err != nil {
+	if more, err = receive(uintptr(s.fd), &s.arrived, handle); err != nil {
 		err = fmt.Errorf("read %v: %w", s.at, err)
 	}
 	return more, err

@@ -90,7 +90,7 @@ func (c *udpConn) awaitBacklog(handle func([][]byte, bool)) (failed error) {
 	err = raw.Read(func(fd uintptr) bool { // returning false waits for the socket's next edge
 		more := true
 		for i := 0; i < backlogAfter && more; i++ {
-			more, failed = receive(fd, handle)
+			more, failed = receive(fd, &c.arrived, handle)
 		}
 		return more || failed != nil
 	})
@@ -100,7 +100,7 @@ func (c *udpConn) awaitBacklog(handle func([][]byte, bool)) (failed error) {
 func (c *udpConn) workOff(handle func([][]byte, bool)) (failed error) {
 	err := c.raw.Control(func(fd uintptr) {
 		for more := true; more && !c.closed.Load(); {
-			more, failed = receive(fd, handle)
+			more, failed = receive(fd, &c.arrived, handle)
 		}
 	})
 	return errors.Join(err, failed)

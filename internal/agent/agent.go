@@ -52,8 +52,9 @@ type Config struct {
 
 	// Conduits is as in handoff.Config.
 	Conduits transfer.Conduits
-	// MTUTo is as in path.Config.
+	// MTUTo and Lag are as in path.Config.
 	MTUTo func(addr.Locator) int
+	Lag   func(lane int, now time.Time) time.Duration
 	// Observe, if set, is told of each mapping that the cache installs.
 	Observe func(addr.Mapping)
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
@@ -93,7 +94,7 @@ func New(now time.Time, cfg Config) *Agent {
 				}
 			},
 		},
-		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks, MTUTo: cfg.MTUTo,
+		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks, MTUTo: cfg.MTUTo, Lag: cfg.Lag,
 	}
 	if len(cfg.Lanes) == 0 {
 		lanes.Lanes = []wire.Sender{cfg.Sender}

@@ -330,11 +330,19 @@ func TestAHostThatWithholdsRetriesLeavesASilentGateway(t *testing.T) {
 	r, heard := withGateways(t)
 	chosen, _ := heard("first")
 	r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == chosen })
-	starve(r, peer, time.Second, 3*time.Second, func() { // which spends its savings
+	port := r.hosts[hostC].guests[peer.ID].port
+	for step := range addr.Locator(60) { // behind a jammed link, it spends its savings
+		from, late := hostA+step%2, uint64(r.now.Add(-time.Second).UnixNano())
+		sender := addr.Mapping{ID: 50 + addr.ID(from), Locator: from, Version: 12, Epoch: 1}
+		r.inject(from, hostC, &wire.Data{Flags: wire.FlagBare, Dst: peer.ID, Src: sender, Origin: from, Number: late})
 		for id := range addr.ID(20) {
-			r.hosts[hostC].guests[peer.ID].port.Send(r.now, 100+id, nil)
+			port.Send(r.now, 100+id, nil)
 		}
-	})
+		r.run(50 * time.Millisecond)
+	}
+	if delay := port.Congestion(r.now, mover.ID); delay < time.Second {
+		t.Fatalf("it knows of a delay of only %v, so the test shows nothing", delay)
+	}
 	for range 10 {
 		r.sayOutside("next")
 		r.run(100 * time.Millisecond)

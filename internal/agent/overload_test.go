@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
 
-// starve runs the rig with a task of one host setting timers that are late, while a peer's packets take so long to come.
-func starve(r *rig, task addr.Mapping, took, d time.Duration, each func()) {
+// starve runs the rig with a task's host behind its input, by 50 ms or more. The host stays so.
+func starve(r *rig, task addr.Mapping, lag, d time.Duration, each func()) {
 	const step = 50 * time.Millisecond
+	r.hosts[task.Locator].lag = max(lag, step)
 	for ; d > 0; d -= step {
-		r.hosts[task.Locator].guests[task.ID].port.Timers().Set(&timer.Timer{Fire: func(time.Time) {}}, r.now.Add(-step))
-		r.inject(hostB, task.Locator, &wire.Data{Flags: wire.FlagBare, Dst: task.ID, Src: third, Origin: hostB, Number: uint64(r.now.Add(-took).UnixNano())})
 		each()
 		r.run(step)
 	}
@@ -23,14 +21,19 @@ func starve(r *rig, task addr.Mapping, took, d time.Duration, each func()) {
 func TestAStarvedHostTellsItsTasksHowLongPacketsWait(t *testing.T) {
 	r := newRig(t)
 	congestion := func() time.Duration { return r.hosts[hostC].guests[peer.ID].port.Congestion(r.now, mover.ID) }
-	if starve(r, peer, 3*time.Second, time.Millisecond, func() {}); congestion() != 0 {
+	catchUp := func() {
+		r.hosts[hostC].lag = 0
+		r.run(latency)
+	}
+	starve(r, peer, 3*time.Second, time.Millisecond, func() {})
+	if catchUp(); congestion() != 0 {
 		t.Error("one pause counts")
 	}
 	if starve(r, peer, 3*time.Second, time.Second, func() {}); congestion() != 3*time.Second {
 		t.Errorf("behind a queue of 3 s, the congestion is %v", congestion())
 	}
-	if r.run(6 * time.Second); congestion() != 0 {
-		t.Errorf("6 s later it is still %v", congestion())
+	if catchUp(); congestion() != 0 {
+		t.Errorf("once the host has caught up it is still %v", congestion())
 	}
 }
 

@@ -69,6 +69,7 @@ type rigHost struct {
 	sender  wire.Sender // a link, unless a test replaces it
 	journal *rigJournal
 	guests  map[addr.ID]*rigGuest
+	lag     time.Duration // behind its input
 }
 
 // rigGuest's state is everything that it has been sent.
@@ -95,6 +96,7 @@ func newRigAt(t testing.TB, cluster version.Number) *rig {
 			Self: self, Incarnation: 5, Floor: 5, Version: cluster, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
 			MTUTo:     func(addr.Locator) int { return r.mtu },
+			Lag:       func(int, time.Time) time.Duration { return h.lag },
 			Releasing: func(begins bool) { h.releasing = append(h.releasing, begins) },
 		})
 		r.hosts[self] = h

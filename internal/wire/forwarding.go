@@ -1,6 +1,10 @@
 package wire
 
-import "perch.example/perch/addr"
+import (
+	"time"
+
+	"perch.example/perch/addr"
+)
 
 // Flags record what has happened to a packet on its way.
 type Flags uint8
@@ -101,6 +105,8 @@ type Data struct {
 
 	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
 	Port uint8
+	// Waited is not sent. It is how long the packet lay in the queues of the host that is handling it.
+	Waited time.Duration
 }
 
 // Type implements Message.
@@ -145,7 +151,7 @@ func (m *Data) form() (f form) {
 
 func (m *Data) code(c *coder) {
 	if c.reading {
-		m.Src.ID, m.Echo, m.Tenant, m.Port, m.Receipt = 0, 0, 0, 0, DataReceipt{}
+		m.Src.ID, m.Echo, m.Tenant, m.Port, m.Waited, m.Receipt = 0, 0, 0, 0, 0, DataReceipt{}
 	}
 	f, low, high := m.form(), m.Src.ID&MaxShortID, [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
 	u8(c, &m.Flags)

@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"bytes"
+	"encoding/binary"
+)
+
 // A payload is a stream's packet or an IP packet. The low three bits of its first byte are the stream packet's kind,
 // and zero for IP. The second byte of an IP packet is its traffic class, which the datagram then has too.
 const (
@@ -28,6 +33,26 @@ func NeedsAck(payload []byte) bool {
 	const offsetAt, flagsAt, finSynRst = 12, 13, 0x07
 	tcp := tcpOf(payload)
 	return tcp != nil && (tcp[flagsAt]&finSynRst != 0 || len(tcp) > int(tcp[offsetAt]>>4)*4)
+}
+
+// RepeatsTCP reports whether a payload is a TCP segment that starts with what an earlier one carried: data, a SYN or a FIN.
+func RepeatsTCP(payload, earlier []byte) bool {
+	const portsEnd, seqAt, offsetAt, flagsAt, finSyn, rst = 4, 4, 12, 13, 0x03, 0x04
+	if !IsIP(payload) || !IsIP(earlier) {
+		return false
+	}
+	again, first := tcpOf(payload), tcpOf(earlier)
+	if again == nil || first == nil || !bytes.Equal(again[:portsEnd], first[:portsEnd]) || again[flagsAt]&rst != 0 || !NeedsAck(payload) {
+		return false
+	}
+	if way := WayOf(payload); way != WayOf(earlier) || way != Between && Outsider(payload) != Outsider(earlier) {
+		return false
+	}
+	length := max(len(first)-int(first[offsetAt]>>4)*4, 0)
+	if first[flagsAt]&finSyn != 0 {
+		length++
+	}
+	return binary.BigEndian.Uint32(again[seqAt:])-binary.BigEndian.Uint32(first[seqAt:]) < uint32(length)
 }
 
 // tcpOf returns the TCP segment in an IP payload, or nil.

@@ -1,5 +1,7 @@
 package wire
 
+import "math/bits"
+
 // A DataReceipt names registered packets that have arrived, among ReceiptSpan consecutive numbers. The zero DataReceipt names none.
 type DataReceipt struct {
 	// Block is the low bits of their numbers over ReceiptSpan. It comes round after 275 s, and no packet is kept for so long.
@@ -21,6 +23,13 @@ func (r DataReceipt) Fits(number uint64) bool {
 func (r *DataReceipt) Add(number uint64) {
 	r.Block = uint32(number / ReceiptSpan)
 	r.Bits |= 1 << (number % ReceiptSpan)
+}
+
+// Highest returns the highest number that is named, given one that none is above. The receipt must name some.
+func (r DataReceipt) Highest(bound uint64) uint64 {
+	block := bound / ReceiptSpan
+	block -= uint64(uint32(block) - r.Block)
+	return block*ReceiptSpan + uint64(bits.Len64(r.Bits)) - 1
 }
 
 // Has reports whether a number is named.

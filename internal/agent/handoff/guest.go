@@ -182,6 +182,10 @@ func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {
 	return p.task.slot.Congestion(now, to)
 }
 
+// Waiting reports whether the host still awaits an overdue receipt from a task, or is too far behind its input to know.
+// A packet that is sent again then does no good.
+func (p *Port) Waiting(now time.Time, to addr.ID) bool { return p.task.slot.Waiting(now, to) }
+
 // Parked reports whether packets of the task wait for the routers to name the gateways.
 func (p *Port) Parked() bool { return p.task.slot.Parked() }
 

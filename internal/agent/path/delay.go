@@ -61,7 +61,11 @@ func (g *gauge) disprove(clock tick, delay time.Duration) {
 
 // delay returns what overload adds at this end.
 func (l *Lane) delay(clock tick) time.Duration {
-	return max(l.gauge.read(clock), l.path.gauge.read(clock))
+	delay := max(l.gauge.read(clock), l.path.gauge.read(clock))
+	if l.starved {
+		return max(delay, starvedAbove)
+	}
+	return delay
 }
 
 // delay returns what overload adds at either end.
@@ -82,9 +86,11 @@ func (p *Path) Overrun(now time.Time) bool {
 }
 
 func (t *slot) Congestion(now time.Time, to addr.ID) time.Duration {
-	clock := t.lane.path.clock.read(now)
+	l := t.lane
+	clock := l.path.clock.read(now)
+	delay := l.delay(clock)
 	if p := t.peers.byID.Get(to); p != nil {
-		return p.delay(clock)
+		return max(delay, p.gauge.read(clock), l.lateHost(now, p).delay)
 	}
-	return t.lane.delay(clock)
+	return delay
 }

@@ -48,6 +48,12 @@
 // at that pace, and then the retries above. A stream's packet is kept for 200 ms. A TCP segment is kept for 2 minutes,
 // with a probe each second, and all that an outage lost follow the first receipt.
 //
+// A packet has one owner until its receipt. If TCP sends a segment again before then, the repeat ends here (repeats.go).
+//
+// A lane knows how far it is behind its input, and judges silence by what had reached the host (lag.go). One that is
+// 100 ms behind delivers acknowledgements first, and queues TCP's data itself (intake.go). A host's late receipts show
+// how far it has got, and no copy follows a packet that is still in its queue (latehosts.go).
+//
 // Overload is one number: the longest delay that is known at this host's link, at the lane's thread, or at the peer.
 // The file signs.go says how each is found. While there is any:
 //
@@ -55,7 +61,7 @@
 //   - Tries are 200 ms apart, and a host that is itself overloaded earns 8 of them a second.
 //   - Receipts are awaited for at least that long, and streams are told of it.
 //   - From 62 ms, tries go only through routers.
-//   - From 250 ms it is a jam. The host's packets say so, and no packet is registered.
+//   - From 250 ms it is a jam. The host's packets say so.
 //
 // The file size.go finds how long a datagram each way takes, and train.go routes the segments of one write together.
 //
@@ -64,7 +70,7 @@
 //   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task
 //     may use half.
 //   - Repairs: 1 for every 16 packets that the lane has lately sent.
-//   - Packets kept for an echo: 512 in each lane, and 8 for each pair of tasks. For a receipt: 2,048 and 512.
+//   - Packets kept for an echo: 512 in each lane, and 8 for each pair of tasks. For a receipt: 16 MiB and 512.
 //   - Packets that may overtake one: 4,096 of a busy pair's, or 64 of a slow one's, within 1 s.
 //
 // The file timing.go derives every wait from the promise of 2 s. No timer wakes an agent with no traffic, unless the

@@ -7,7 +7,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent/routes"
 	"perch.example/perch/internal/base/flat"
-	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/peering"
@@ -33,6 +32,8 @@ type Config struct {
 
 	// MTUTo, if set, returns the most that the host's route to another may pass. Lanes call it, in parallel.
 	MTUTo func(addr.Locator) int
+	// Lag, if set, returns how far a lane is behind its input. Lanes call it too.
+	Lag func(lane int, now time.Time) time.Duration
 
 	// Marks is for a host whose tasks outlive the agent, and nil otherwise. It is memory that the next process is
 	// given as this one leaves it, however it ends, and is zero at first.
@@ -47,6 +48,7 @@ type Path struct {
 	keeper Keeper
 	rand   *rand.Rand
 	mtuTo  func(addr.Locator) int
+	lag    func(int, time.Time) time.Duration
 	muted  bool
 
 	peered map[peering.Pair]bool
@@ -70,13 +72,13 @@ type Path struct {
 
 // New returns a path with no tasks and an empty cache.
 func New(now time.Time, cfg Config) *Path {
-	p := &Path{self: cfg.Self, sender: cfg.Sender, keeper: cfg.Keeper, rand: cfg.Rand, mtuTo: cfg.MTUTo}
+	p := &Path{self: cfg.Self, sender: cfg.Sender, keeper: cfg.Keeper, rand: cfg.Rand, mtuTo: cfg.MTUTo, lag: cfg.Lag}
 	p.clock.start(now, p.marks.open(cfg.Marks, wallTicks(now)))
 	cfg.Config.Keeper, cfg.Sender = cfg.Keeper, control{p}
 	p.routes = routes.New(now, cfg.Config)
-	for _, sender := range cfg.Lanes {
+	for i, sender := range cfg.Lanes {
 		// A host that has never passed a packet on counts as long quiet.
-		p.lanes = append(p.lanes, &Lane{path: p, sender: sender, passedOn: now.Add(-time.Hour), repairs: repairRatio{halved: now}, lateness: pace.Lateness{Above: starvedAbove}})
+		p.lanes = append(p.lanes, &Lane{path: p, index: i, sender: sender, passedOn: now.Add(-time.Hour), repairs: repairRatio{halved: now}})
 	}
 	p.driven = p.lanes
 	return p

@@ -75,17 +75,25 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 		return wire.Denied
 	}
 	p := t.find(m.Src.ID, l.path.clock.meet(now, m.Number))
+	if p.crossed(m) {
+		l.counters.Duplicates++
+		return wire.Arrived
+	}
 	p.judgePacket(p.active, m)
 	p.hear(m)
-	if m.Flags&wire.FlagAsk != 0 {
-		l.owe(now, p)
-		p.asked = true
-	}
-	l.takeReceipt(now, p, m.Receipt)
+	l.takeReceipt(now, p, m)
 	if p.sizing != nil {
 		p.sizing.confirm(m)
 	}
 	l.takeEcho(now, p, m)
+	if l.enqueues(now, p, m) {
+		l.arrival.peer = nil
+		return wire.Arrived
+	}
+	if m.Flags&wire.FlagAsk != 0 {
+		l.owe(now, p)
+		p.asked = true
+	}
 	// One that the window has passed may never have been delivered. Without a receipt, a gateway gives it a new number.
 	if m.Registered && (m.Number > p.window.floor || wire.WayOf(m.Payload) != wire.Inward) {
 		l.sign(now, p, m.Number)
@@ -97,7 +105,7 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 	case m.Flags&wire.FlagProbe != 0: // it is not for the task
 	case t.state == running:
 		l.deliverHeldFrom(now, t, m.Src.ID)
-		if m.Flags&wire.FlagRouted == 0 && !m.Registered && !t.gateway {
+		if m.Flags&wire.FlagRouted == 0 && !m.Registered && !t.gateway && len(l.intake.packets) == 0 {
 			l.arrival = arrival{p, now, headerOf(m)}
 		}
 		l.deliver(now, p, m.Src.Epoch, m.Number, m.Payload)
@@ -124,11 +132,16 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 
 // deliver is the only way to a task, and takes each packet once.
 func (l *Lane) deliver(now time.Time, p *peer, epoch uint32, number tick, payload []byte) {
-	t := p.slot
-	if !t.admit(p, epoch, number) {
+	if !p.slot.admit(p, epoch, number) {
 		l.counters.Duplicates++
 		return
 	}
+	l.handOver(now, p, epoch, number, payload)
+}
+
+// handOver gives a task a packet that has been admitted.
+func (l *Lane) handOver(now time.Time, p *peer, epoch uint32, number tick, payload []byte) {
+	t := p.slot
 	t.countIn(p, payload)
 	t.watchIn(p)
 	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {

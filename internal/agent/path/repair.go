@@ -16,11 +16,11 @@ import (
 // (RFC 8985): a packet is lost once a later one has a receipt, and silence draws one probe, the latest packet.
 
 const (
-	// A lane awaits at most maxAwaited receipts, of which one task has half, and one of its peers a
-	// quarter. A task that has its half may still await a few from each peer, so that dead ones do not starve the rest.
-	maxAwaited, fewAwaited = 2048, 4
-	// A gateway's task stands for many senders, which have no agent to resend for them.
-	maxAwaitedAtGateway = 8 * maxAwaited
+	// A lane keeps maxAwaitedBytes for receipts, of which one task has half. That is a few seconds of a busy lane's small
+	// packets. A task that has its half may still await fewAwaited from each peer, so that dead ones do not starve the rest.
+	maxAwaitedBytes, fewAwaited = 16 << 20, 4
+	// One peer has at most maxAwaited packets. A gateway's task stands for many senders, which have no agent to resend for them.
+	maxAwaited, maxAwaitedAtGateway = 512, 4096
 
 	// quickProbes follow each other at the wait for a receipt. Later ones, for TCP alone, are streamBackoff apart.
 	quickProbes = 2
@@ -44,7 +44,7 @@ var registryPool sync.Pool
 
 // registers reports whether a new packet should await a receipt.
 func (l *Lane) registers(p *peer, payload []byte) bool {
-	if !wire.NeedsAck(payload) || p.delay(p.active) >= jamDelay {
+	if !wire.NeedsAck(payload) {
 		return false
 	}
 	// A stream's reply need not, since the peer asks again for the receipt that it carries. TCP's is kept through outages too.
@@ -55,11 +55,11 @@ func (l *Lane) registers(p *peer, payload []byte) bool {
 func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
 	r := p.registry
 	switch {
-	case r == nil && l.awaited >= p.slot.mostAwaited():
+	case r == nil && l.awaited.bytes >= maxAwaitedBytes:
 		return false
 	case r == nil:
 		r = newRegistry(p)
-		l.timers.Set(&r.timer, now.Add(l.receiptWait(now, p)))
+		l.waits.Set(&r.timer, now.Add(l.receiptWait(now, p)))
 	case r.full():
 		packetPool.Put(r.remove(0))
 	}
@@ -91,17 +91,16 @@ func (t *slot) mostAwaited() int {
 
 func (r *registry) full() bool {
 	t, n := r.peer.slot, len(r.packets)
-	most := t.mostAwaited()
-	if t.awaited >= most/2 && n >= fewAwaited {
+	if t.awaited.bytes >= maxAwaitedBytes/2 && n >= fewAwaited {
 		return true
 	}
-	return t.lane.awaited >= most || n >= most/4
+	return t.lane.awaited.bytes >= maxAwaitedBytes || n >= t.mostAwaited()
 }
 
 func (r *registry) add(c *packet) {
 	c.registered = true
 	r.packets = append(r.packets, c)
-	r.count(1)
+	r.count(c, 1)
 }
 
 func (r *registry) remove(i int) *packet {
@@ -110,13 +109,22 @@ func (r *registry) remove(i int) *packet {
 	if i < r.overtaken {
 		r.overtaken--
 	}
-	r.count(-1)
+	r.count(c, -1)
 	return c
 }
 
-func (r *registry) count(n int) {
-	r.peer.slot.awaited += n
-	r.peer.slot.lane.awaited += n
+// A tally is some packets, and the memory that they take.
+type tally struct{ packets, bytes int }
+
+func (t *tally) add(c *packet, n int) {
+	const overhead = 128
+	t.packets += n
+	t.bytes += n * (len(c.payload) + overhead)
+}
+
+func (r *registry) count(c *packet, n int) {
+	r.peer.slot.awaited.add(c, n)
+	r.peer.slot.lane.awaited.add(c, n)
 }
 
 func (r *registry) discard(unwanted func(*packet) bool) {
@@ -137,15 +145,18 @@ func (l *Lane) unregister(now time.Time, p *peer, upTo tick) {
 
 func (l *Lane) closeRegistry(r *registry) {
 	r.discard(func(*packet) bool { return true })
-	l.timers.Stop(&r.timer)
+	l.waits.Stop(&r.timer)
 	r.peer.registry = nil
 	*r = registry{packets: r.packets, timer: r.timer}
 	registryPool.Put(r)
 }
 
 // takeReceipt frees the packets that a peer has had.
-func (l *Lane) takeReceipt(now time.Time, p *peer, receipt wire.DataReceipt) {
-	r := p.registry
+func (l *Lane) takeReceipt(now time.Time, p *peer, m *wire.Data) {
+	r, receipt := p.registry, m.Receipt
+	if receipt.Bits != 0 && m.Number == p.latest && p.sent != 0 {
+		l.late.note(now, p, m)
+	}
 	if r == nil || receipt.Bits == 0 {
 		return
 	}
@@ -167,15 +178,15 @@ func (l *Lane) takeReceipt(now time.Time, p *peer, receipt wire.DataReceipt) {
 			r.overtaken = left
 		}
 		unmatched--
+		r.count(c, -1)
 		packetPool.Put(c)
 	}
 	if left == read {
 		return
 	}
 	r.packets, r.probes = slices.Delete(r.packets, left, read), 0
-	r.count(left - read)
 	// Counted from the latest sending, a round trip can only be too short. So a wait that is too short grows.
-	if took := now.Sub(first); p.mode != searching && p.flight == nil && took < maxFirstWait {
+	if took := max(now.Sub(first)-m.Waited, 0); p.mode != searching && p.flight == nil && took < maxFirstWait {
 		l.roundTrip.add(now, took)
 	}
 	l.review(now, r)
@@ -204,13 +215,13 @@ func (l *Lane) review(now time.Time, r *registry) {
 	case len(r.packets) == 0:
 		l.closeRegistry(r)
 	case r.overtaken > 0:
-		l.timers.Set(&r.timer, latest(now, r.packets[0].sent.Add(l.receiptWait(now, r.peer))))
+		l.waits.Set(&r.timer, latest(now, r.packets[0].sent.Add(l.receiptWait(now, r.peer))))
 	default:
-		l.timers.Set(&r.timer, latest(now, r.probeDue(l.receiptWait(now, r.peer))))
+		l.waits.Set(&r.timer, latest(now, r.probeDue(l.receiptWait(now, r.peer))))
 	}
 }
 
-// latest keeps a timer from being set in the past, which would make its lane look starved.
+// latest keeps a timer from being set in the past.
 func latest(now, due time.Time) time.Time {
 	if due.Before(now) {
 		return now
@@ -221,6 +232,10 @@ func latest(now, due time.Time) time.Time {
 // repair follows a wait that has left packets without receipts.
 func (l *Lane) repair(now time.Time, r *registry) {
 	p := r.peer
+	if r.overtaken == 0 && p.slot.present() && l.queued(now, p, r.packets[0].number) {
+		l.waits.Set(&r.timer, now.Add(overdueAfter))
+		return
+	}
 	r.discard(func(c *packet) bool { return c.expired(now) })
 	if len(r.packets) == 0 || !p.slot.present() {
 		l.closeRegistry(r)
@@ -232,7 +247,7 @@ func (l *Lane) repair(now time.Time, r *registry) {
 	}
 	for n := 0; r.overtaken > 0 && now.Sub(r.packets[0].sent) >= wait; n++ {
 		if n == repairBatch {
-			l.timers.Set(&r.timer, now.Add(wait))
+			l.waits.Set(&r.timer, now.Add(wait))
 			return
 		}
 		l.replace(now, r, r.remove(0))
@@ -272,19 +287,24 @@ func (l *Lane) probe(now time.Time, r *registry) {
 	clock, c := l.path.clock.read(now), r.packets[last]
 	switch {
 	case now.Sub(c.sent) >= renumberAfter:
-		if p.slot.state == running && p.delay(clock) < jamDelay {
+		if p.slot.state == running {
 			l.renumber(now, p, r.remove(last))
 		}
 	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
 	default:
 		if r.probes > 1 { // the way was trusted, and is no longer
-			_, answered := l.way(now, p)
-			l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.payload}, l.usualAttempt(now, p), answered)
+			l.doubtWay(now, p, c)
 		}
 		if p.delay(clock) < jamDelay && l.repairs.spend(now) {
 			l.repeat(now, r, r.remove(last), wire.FlagAsk)
 		}
 	}
+}
+
+// doubtWay puts a packet that is about to be sent again in a flight, so that its silence leads to a search.
+func (l *Lane) doubtWay(now time.Time, p *peer, c *packet) {
+	_, answered := l.way(now, p)
+	l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.payload}, l.usualAttempt(now, p), answered)
 }
 
 // repeat sends a copy the usual way. It is no search, and changes no mode.
@@ -317,7 +337,7 @@ func (l *Lane) renumber(now time.Time, p *peer, c *packet) {
 	if wire.WayOf(c.payload) == wire.Outward {
 		to = t.sendOutside(now, c.payload)
 	} else {
-		t.Send(now, to, c.payload)
+		t.launch(now, to, c.payload, false)
 	}
 	if p = t.peers.byID.Get(to); p == nil || p.registry == nil || len(p.registry.packets) == 0 {
 		return

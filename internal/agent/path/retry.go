@@ -105,7 +105,7 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 	if now.Sub(f.began) >= maxWait && !l.widening(now, f, answered) { // a later packet deserves attempts of its own
 		f.began, f.latest, f.last, f.tries, f.visited = now, m.Number, first, 0, first.routers
 		f.resting = p.down && m.Number < answered.Number+ticks(promise)
-		l.timers.Advance(&f.timer, now.Add(l.firstWait(now, f))) // or a steady sender would put a long wait off for ever
+		l.waits.Advance(&f.timer, now.Add(l.firstWait(now, f))) // or a steady sender would put a long wait off for ever
 	}
 	most := keptPerPeer
 	if mindsRepeats(m.Payload) || p.slot.gateway && p.heard.Host == 0 && !p.down {
@@ -153,7 +153,7 @@ func (l *Lane) discardRange(f *flight, from, to int) {
 
 func (l *Lane) endFlight(f *flight) {
 	l.discard(f, len(f.packets))
-	l.timers.Stop(&f.timer)
+	l.waits.Stop(&f.timer)
 	f.peer.flight = nil
 	*f = flight{packets: f.packets, timer: f.timer}
 	flightPool.Put(f)
@@ -162,11 +162,15 @@ func (l *Lane) endFlight(f *flight) {
 // retry follows a wait that brought no echo.
 func (l *Lane) retry(now time.Time, f *flight) {
 	p, clock := f.peer, l.path.clock.read(now)
+	if w, _ := l.way(now, p); w == f.last.way && p.slot.present() && !f.outsider.IsValid() && l.queued(now, p, f.first) {
+		l.waits.Set(&f.timer, now.Add(overdueAfter))
+		return
+	}
 	for len(f.packets) > 0 && now.Sub(f.packets[0].sent) >= retryFor {
 		l.discard(f, 1)
 	}
 	if len(f.packets) > 0 && p.slot.expected() { // they came with the task, which has yet to run
-		l.timers.Set(&f.timer, now.Add(minWait))
+		l.waits.Set(&f.timer, now.Add(minWait))
 		return
 	}
 	if p.mode != searching && p.slot.present() {
@@ -195,13 +199,13 @@ func (l *Lane) retry(now time.Time, f *flight) {
 		l.endFlight(f)
 	case hopeless && !f.resting:
 		f.resting = true
-		l.timers.Set(&f.timer, now.Add(maxWait))
+		l.waits.Set(&f.timer, now.Add(maxWait))
 	case p.withheld(clock, 2): // which is no try, and may end at any time
-		l.timers.Set(&f.timer, now.Add(min(max(p.delay(clock), lateAfter), retryFor/2)))
+		l.waits.Set(&f.timer, now.Add(min(max(p.delay(clock), lateAfter), retryFor/2)))
 	case l.path.routes.Routers.Away(now):
 		f.tries++
 		l.tryWithoutRouters(now, f, w)
-		l.timers.Set(&f.timer, now.Add(maxWait))
+		l.waits.Set(&f.timer, now.Add(maxWait))
 	default:
 		f.tries++
 		wait := max(min(minWait<<min(f.tries, 8), maxWait), l.roundTrip.timeout(now)/2)
@@ -211,7 +215,7 @@ func (l *Lane) retry(now time.Time, f *flight) {
 		// A place that has had two copies is dead or behind a queue, which quick tries would only lengthen.
 		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.delay(clock) >= lateAfter)
 		l.tryAgain(now, f, attempt{at: now, way: w, routedOnly: routedOnly}, answered)
-		l.timers.Set(&f.timer, now.Add(wait))
+		l.waits.Set(&f.timer, now.Add(wait))
 	}
 }
 
@@ -367,7 +371,7 @@ func (l *Lane) land(now time.Time, f *flight, m *wire.Data, searched bool) {
 	for _, c := range f.packets {
 		switch {
 		case c.number == m.Echo && !m.EchoOfRetry:
-			l.measure(now, p, m.Echo, now.Sub(c.sent))
+			l.measure(now, p, m.Echo, max(now.Sub(c.sent)-m.Waited, 0))
 			astray = astray && found.way.host != f.last.way.host
 		case c.number != m.Echo && astray && spend(now, found.routers+1, 0):
 			l.resend(p, c, 0, found)

@@ -8,15 +8,16 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// Overload shows as something that works, but late: a timer, a packet or an echo.
+// Overload shows as something that works, but late: the lane, a packet or an echo.
 
-// judgeTimers comes before they run. To a thread that is short of CPU every peer looks silent, since their answers wait in
-// its own sockets. It may hear too little to find that queue.
-func (l *Lane) judgeTimers(now time.Time) {
-	l.lateness.Note(now, l.timers.Deadline())
-	if l.lateness.Starved(now) > 0 {
-		clock := l.path.clock.read(now)
-		l.gauge.hold(clock, starvedAbove, clock+ticks(jamLasts))
+// judgeBacklog looks for a lasting queue in the host itself.
+func (l *Lane) judgeBacklog(now time.Time) {
+	clock, backlog := l.path.clock.read(now), l.backlog(now)
+	l.starved = backlog > starvedAbove
+	if backlog > jamDelay {
+		l.queue.extend(clock, &l.gauge, backlog, 0)
+	} else {
+		l.queue.end(clock, &l.gauge)
 	}
 }
 
@@ -57,12 +58,9 @@ func (p *peer) judgePacket(clock tick, m *wire.Data) {
 	if p.latest == 0 || m.Number <= p.latest || m.Flags&wire.FlagMissed != 0 {
 		return
 	}
-	l, host := p.slot.lane, p.slot.lane.path
-	took := time.Duration(clock - min(m.Number, clock))
+	host, arrival := p.slot.lane.path, p.arrivalOf(m)
+	took := time.Duration(arrival - min(m.Number, arrival))
 	straight := m.Flags&(wire.FlagRetry|wire.FlagRouted) == 0
-	if straight && took <= jamDelay {
-		l.queue.end(clock, &l.gauge)
-	}
 	if took <= lateAfter {
 		host.queue.end(clock, &host.gauge)
 		return
@@ -74,15 +72,8 @@ func (p *peer) judgePacket(clock tick, m *wire.Data) {
 	if m.Flags&wire.FlagRetry != 0 { // it may have waited at its origin
 		late = retryFor + lateAfter
 	}
-	if took <= late {
-		return
-	}
-	starved := l.gauge.read(clock) > 0
-	if starved || took < promise {
+	if took > late && took < promise {
 		host.queue.extend(clock, &host.gauge, took-late+jamDelay, m.Origin)
-	}
-	if starved && straight {
-		l.queue.extend(clock, &l.gauge, took, 0)
 	}
 }
 
@@ -104,7 +95,7 @@ func (p *peer) suspect(clock tick) {
 // judgeEcho looks for a queue on the way there and back, before an echo ends the peer's flight. It takes less to keep a
 // suspicion than to raise one.
 func (p *peer) judgeEcho(now time.Time, m *wire.Data) {
-	l, clock, slow := p.slot.lane, p.active, maxWait
+	l, clock, slow := p.slot.lane, p.arrivalOf(m), maxWait
 	if p.gauge.read(clock) > 0 {
 		slow = lateAfter
 	}
@@ -117,7 +108,7 @@ func (p *peer) judgeEcho(now time.Time, m *wire.Data) {
 	}
 	switch {
 	case answers && m.Origin == p.askedAt && sign:
-		p.suspect(clock) // the first way was right after all
+		p.suspect(p.active) // the first way was right after all
 	case m.EchoOfRetry || m.Jammed:
 	case clock < m.Echo+ticks(lateAfter) && p.delay(clock) > 0 && !l.repairs.spent(now): // a full link that drops is prompt too
 		p.gauge.disprove(clock, lateAfter)

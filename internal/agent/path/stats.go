@@ -38,6 +38,8 @@ type Counters struct {
 	Silences, Retries uint64
 	// Repairs counts the packets that were sent again for want of a receipt.
 	Repairs uint64
+	// Absorbed counts the packets that a transport sent again while this host still had them, and that went no further.
+	Absorbed uint64
 	// Failovers counts the times that packets were taken from a silent gateway to another.
 	Failovers uint64
 	// Duplicates counts packets that a task was not given, because it has had them or may have.
@@ -54,6 +56,7 @@ func (c *Counters) add(d *Counters) {
 	c.Silences += d.Silences
 	c.Retries += d.Retries
 	c.Repairs += d.Repairs
+	c.Absorbed += d.Absorbed
 	c.Failovers += d.Failovers
 	c.Duplicates += d.Duplicates
 	for why, n := range d.Drops {
@@ -80,7 +83,7 @@ func (p *Path) Stats() Stats {
 		s.add(&l.counters)
 		s.HintsSent += l.hints.Stats.Sent
 		s.Kept += l.kept
-		s.Awaited += l.awaited
+		s.Awaited += l.awaited.packets
 	}
 	return s
 }

@@ -35,8 +35,12 @@ const (
 	jamDelay = recovery / 4
 	jamAfter = recovery / 2
 	jamLasts = 2 * promise
-	// A lane is starved once its timers are usually later than the wait for an echo, and for jamLasts after.
+	// A lane is starved while it is further behind its input than the wait for an echo.
 	starvedAbove = 2 * minWait
+	// A packet with no receipt after overdueAfter is late. That is half of the shortest timeout of TCP and of streams.
+	overdueAfter = maxWait / 2
+	// longestQueue is the longest that a jammed host is left to answer.
+	longestQueue = 8 * promise
 	// tcpBackoff is the longest that the kernel's TCP waits before it sends a segment again.
 	tcpBackoff = 2 * time.Minute
 	// A segment that is sent again after renumberAfter gets a new number, since a window is sure to keep only recovery.

@@ -68,7 +68,7 @@ func headerOf(m *wire.Data) header {
 // followedBy reports whether a packet says nothing that the last has not, so that the same checks would pass again.
 func (a *arrival) followedBy(now time.Time, m *wire.Data) bool {
 	plain := m.Flags == 0 && m.Echo|m.Receipt.Bits == 0 && !m.Registered
-	if !plain || !a.current(now) || headerOf(m) != a.header {
+	if !plain || m.Waited >= overdueAfter || !a.current(now) || headerOf(m) != a.header {
 		return false
 	}
 	return m.Tenant == a.peer.slot.tenant || a.peer.slot.mayTake(m) // which may depend on the payload

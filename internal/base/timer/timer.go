@@ -75,15 +75,20 @@ func (h *Heap) Deadline() time.Time {
 
 // Run fires the timers that are due, in order. It fires no more than were set at the start, so one that
 // keeps setting itself in the past cannot starve the caller.
-func (h *Heap) Run(now time.Time) {
-	for n := len(h.entries); n > 0 && h.RunFirst(now); {
+func (h *Heap) Run(now time.Time) { h.RunUpTo(now, now) }
+
+// RunUpTo is Run for only the timers that were due by an earlier time.
+func (h *Heap) RunUpTo(due, now time.Time) {
+	for n := len(h.entries); n > 0 && h.runFirst(due, now); {
 		n--
 	}
 }
 
 // RunFirst fires the first timer if it is due, and reports whether it was.
-func (h *Heap) RunFirst(now time.Time) bool {
-	if len(h.entries) == 0 || h.entries[0].due > now.Sub(h.origin) {
+func (h *Heap) RunFirst(now time.Time) bool { return h.runFirst(now, now) }
+
+func (h *Heap) runFirst(due, now time.Time) bool {
+	if len(h.entries) == 0 || h.entries[0].due > due.Sub(h.origin) {
 		return false
 	}
 	t := h.entries[0].timer

@@ -32,6 +32,8 @@ type device struct {
 	watch     *loop.Watch    // nil while it is paused
 	rest      timer.Timer    // pending in the place of watch, while the task's flood is held back
 	turned    time.Time      // when it last had a turn
+	behind    bool           // that turn left packets unread
+	given     int            // packets written since that turn
 	gone      bool           // it has been closed, or is about to be
 	explained pace.Allowance // of ICMP errors
 	sorter    ipv4.Sorter

@@ -18,6 +18,8 @@ const (
 	turnReads, turnBytes = 64, 96 << 10
 	// A read of TCP counts for so many. Its connection waits for an answer, which the next host can then begin on.
 	tcpWeight = 8
+	// A packet for a task draws so many from it: an acknowledgement and a reply.
+	answersEach = 2
 	// These bound a device's ICMP errors.
 	explainEvery, explainBurst = time.Millisecond, 64
 )
@@ -102,8 +104,19 @@ func (d *device) turn(now time.Time) (bytes int, more bool) {
 	if d.turned = now; gap >= longGap {
 		return d.sendBacklog(now), !d.rest.Pending()
 	}
+	most := turnReads
+	if d.behind { // answers must leave as fast as questions come, or a backlog moves from the socket into the device
+		most += answersEach * tcpWeight * d.given
+	}
+	d.given = 0
+	bytes, d.behind = d.readSome(now, most)
+	return bytes, d.behind
+}
+
+// readSome forwards the task's packets, for so many reads at most.
+func (d *device) readSome(now time.Time, most int) (bytes int, more bool) {
 	f := &d.buffers().in
-	for reads := 0; reads < turnReads && bytes < turnBytes; reads++ {
+	for reads := 0; reads < most && bytes < turnBytes; reads++ {
 		switch packet, errno := d.read(f); errno {
 		case 0:
 			bytes += len(packet)
@@ -205,6 +218,7 @@ func (b *buffers) writeOut() {
 	if d := b.writing; d != nil {
 		_, packet := b.out.finish()
 		b.writing = nil
+		d.given++
 		if d.tap.received(packet) {
 			d.give(&b.out.frame, len(packet))
 		}

@@ -2,11 +2,13 @@ package netguest
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/net/tcpstate"
 )
@@ -37,6 +39,17 @@ func (k kernel) Send(packets [][]byte) {
 			k.send(now, packets[i])
 		}
 	})
+}
+
+func (k kernel) Waiting(peers []netip.Addr) map[netip.Addr]bool {
+	waiting := map[netip.Addr]bool{}
+	k.runtime.cfg.Enter(func(now time.Time) {
+		for _, peer := range peers {
+			id, _ := addr.IDFrom(peer) // for an outsider, only the host's own lag counts
+			waiting[peer] = k.port.Waiting(now, id)
+		}
+	})
+	return waiting
 }
 
 func (k kernel) Inside(f func() error) error { return netns.Inside(k.namespace, f) }

@@ -57,6 +57,7 @@ func (w *Watch) tend() {
 	}
 	unprobed := w.unprobed(began)
 	w.mu.Unlock()
+	leaveToPath(kernel, stalled)
 	found, waiting := findAll(kernel, w.self, stalled), findAll(kernel, w.self, unprobed)
 
 	w.mu.Lock()
@@ -86,6 +87,20 @@ func (w *Watch) tend() {
 	if len(packets) > 0 {
 		kernel.Send(packets)
 	}
+}
+
+// leaveToPath removes the connections whose packets the agent is still delivering. It repeats those itself, and to look
+// their sockets up would take the CPU that a slow host lacks.
+func leaveToPath(kernel Kernel, stalled map[flow]*unacked) {
+	if len(stalled) == 0 {
+		return
+	}
+	peers := make([]netip.Addr, 0, len(stalled))
+	for f := range stalled {
+		peers = append(peers, f.peer)
+	}
+	waiting := kernel.Waiting(peers)
+	maps.DeleteFunc(stalled, func(f flow, _ *unacked) bool { return waiting[f.peer] })
 }
 
 // oversleeps reports whether a socket will not resend soon, although it has waited for longer than its round trip explains.

@@ -3,6 +3,7 @@ package tcpstate
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -40,6 +41,8 @@ type stack struct {
 const offloadHeader = 10
 
 func (s *stack) Index() int { return s.Identity.Index }
+
+func (*stack) Waiting([]netip.Addr) map[netip.Addr]bool { return nil }
 
 func (*stack) IPv4() *ipv4.Stack { return nil }
 

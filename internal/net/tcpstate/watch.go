@@ -23,6 +23,8 @@ type Kernel interface {
 	Drain(patience time.Duration, take func(packet []byte) bool) error
 	// Send sends packets as if it had queued them, unless the device is paused.
 	Send(packets [][]byte)
+	// Waiting returns those of some peers for which the agent still has packets on their way, or answers unread.
+	Waiting(peers []netip.Addr) map[netip.Addr]bool
 	// Stretch makes the device's queue many times as long, or as long as usual.
 	Stretch(long bool) error
 	// Inside runs f on a thread in its namespace.

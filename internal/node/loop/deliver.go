@@ -53,7 +53,9 @@ func (w *worker) sort(from addr.Locator, m wire.Message) *Lane {
 		return nil
 	}
 	lane := w.loop.laneOf(wire.Bucket(data.Dst))
+	lane.fedBy(w.socket)
 	if w.owns(lane) && !w.inward.holds(lane) {
+		data.Waited = w.waited
 		return lane
 	}
 	record, overtaken := w.reader.Last()
@@ -62,6 +64,9 @@ func (w *worker) sort(from addr.Locator, m wire.Message) *Lane {
 		old = 1
 	}
 	p := w.parcelFor(&w.inward, lane)
+	if len(p.letters) == 0 {
+		p.arrived = w.now.Add(-w.waited)
+	}
 	p.letters = append(appendEnvelope(p.letters, from, old, 0), record...)
 	return nil
 }
@@ -69,20 +74,27 @@ func (w *worker) sort(from addr.Locator, m wire.Message) *Lane {
 // readMail gives a lane a turn at what other workers have opened for it, and reports whether it has more.
 func (w *worker) readMail(lane *Lane) (more bool) {
 	w.taken, more = lane.inbound.take(w.taken[:0])
-	left, letters := w.taken, []byte(nil)
+	left, letters, waited := w.taken, []byte(nil), time.Duration(0)
 	w.deliver(func() letter {
 		if len(letters) == 0 {
 			if len(left) == 0 {
 				return letter{}
 			}
+			waited = max(w.now.Sub(left[0].arrived), 0)
+			lane.mailRead.set(w.now, waited)
 			letters, left = left[0].letters, left[1:]
 		}
 		from, old, _, rest := cutEnvelope(letters)
 		record, rest := wire.CutRecord(rest)
 		letters = rest
 		w.received++
-		return letter{from, w.reader.Again(record, old == 1), lane}
+		data := w.reader.Again(record, old == 1).(*wire.Data)
+		data.Waited = waited
+		return letter{from, data, lane}
 	})
+	if !more {
+		lane.mailRead.set(w.now, 0)
+	}
 	w.recycleTaken()
 	return more
 }

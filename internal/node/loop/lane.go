@@ -33,6 +33,10 @@ type Lane struct {
 	// What other workers have opened for its tasks, and have for the nodes that it sends to.
 	inbound, outbound mailbox
 
+	// How far its socket and its inbound mailbox have been read, and a bit for each lane whose socket has brought it messages.
+	socketRead, mailRead readMark
+	feeders              atomic.Uint32
+
 	filter filter // of the datagrams that are steered to its socket
 
 	mu      sync.Mutex // guards the rest and the node, as does holding the world for writing

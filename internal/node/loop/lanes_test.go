@@ -355,3 +355,31 @@ func TestALaneIsOverloadedOnlyWhileItsWorkerCannotCatchUp(t *testing.T) {
 		eventually(t, "caught up", func() bool { return !to.Overloaded(task, time.Now()) })
 	}
 }
+
+func TestALaneKnowsHowFarItIsBehindItsSocket(t *testing.T) {
+	from, to := newHost(t, nil, 1), newHost(t, nil, 4)
+	var waited, lag time.Duration // at the last packet
+	sent := 0
+	stall := func(packets int, d time.Duration) {
+		to.Do(func(time.Time) {
+			to.reply = func(l *Lane, m *wire.Data) { waited, lag = m.Waited, l.Lag(time.Now()) }
+			for range packets {
+				from.Do(func(time.Time) { from.Send(to.at, numbered(1, 1, sent)) })
+				sent++
+			}
+			time.Sleep(d)
+		})
+		eventually(t, "the lane has caught up", func() bool {
+			return int(to.arrived.Load()) == sent && to.laneOf(wire.Bucket(1)).Lag(time.Now()) == 0
+		})
+	}
+	const packets = 96 // three whole reads, of which the first may come before the stall
+	eventually(t, "the kernel has turned its stamps on", func() bool {
+		stall(packets, leastLag)
+		return waited > 0
+	})
+	const long = 50 * time.Millisecond
+	if stall(packets, long); waited < long || lag < long {
+		t.Errorf("after a stall of %v, the last packet had waited for %v, and its lane lagged by %v", long, waited, lag)
+	}
+}

@@ -28,7 +28,8 @@ type Loop struct {
 	watcher    atomic.Pointer[KeyWatcher]
 	complaints complaints
 	retired    retired
-	filter     filter // of control's datagrams
+	filter     filter        // of control's datagrams
+	lagging    atomic.Uint32 // a bit for each lane whose socket is behind
 
 	// Control holds the world for writing, and each running lane for reading.
 	world sync.RWMutex

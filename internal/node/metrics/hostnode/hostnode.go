@@ -34,6 +34,7 @@ func (n node) Report(s metrics.Sink) {
 	s.Counter("host_silences", "Times that packets to a task drew no echo.", st.Silences)
 	s.Counter("host_retried_packets", "Packets sent again because they drew no echo.", st.Retries)
 	s.Counter("host_repaired_packets", "Packets sent again because they drew no receipt.", st.Repairs)
+	s.Counter("host_absorbed_packets", "Repeats by a transport of packets that the host still had, which went no further.", st.Absorbed)
 	s.Counter("host_echoes", "Echoes that took a datagram of their own.", st.Echoes)
 	s.Counter("host_duplicate_packets", "Copies of packets that were kept from tasks.", st.Duplicates)
 	s.Counter("host_bulk_sent_bytes", "Bytes of tasks' states that were sent by TCP.", st.BulkBytes)

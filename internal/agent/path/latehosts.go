@@ -1,0 +1,85 @@
+package path
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/flat"
+	"perch.example/perch/internal/wire"
+)
+
+// A host answers the packets for one bucket of tasks in the order in which they came. So while its receipts are late, they
+// show how far it has got, and a packet that was sent after that point is still in its queue. That holds for all of a
+// lane's tasks, so one that has never met the host sends it no copies either.
+
+// A lateHost is one bucket of a host whose last receipt was overdue.
+type lateHost struct {
+	reached tick          // the number that the receipt named
+	delay   time.Duration // that the receipt took, as far as that is believed
+	until   time.Time     // from then on, a host that has given no other is silent
+}
+
+type lateHosts struct {
+	flat.Map[uint64, lateHost]
+	sweepAt int // a size
+}
+
+func bucketAt(host addr.Locator, task addr.ID) uint64 {
+	return uint64(host)*wire.Buckets + uint64(wire.Bucket(task))
+}
+
+// note takes a new packet with a receipt. A number is a reading of the clock, so the packet that it names need not have been kept.
+func (s *lateHosts) note(now time.Time, p *peer, m *wire.Data) {
+	key, reached := bucketAt(m.Origin, m.Src.ID), m.Receipt.Highest(p.sent)
+	delay := time.Duration(p.arrivalOf(m) - reached)
+	if delay < overdueAfter {
+		if s.Len() > 0 {
+			s.Delete(key)
+		}
+		return
+	}
+	// The end of any outage brings a late receipt too, so only the host's own word that it is jammed counts for long.
+	most := maxFirstWait
+	if m.Jammed {
+		most = longestQueue
+	}
+	delay = min(delay, most/2)
+	if s.Len() >= s.sweepAt {
+		s.sweep(now)
+	}
+	if reached > s.Get(key).reached {
+		*s.Add(key) = lateHost{reached: reached, delay: delay, until: now.Add(2 * delay)}
+	}
+}
+
+// sweep runs each time that the number of hosts has doubled, so it needs no timer.
+func (s *lateHosts) sweep(now time.Time) {
+	var silent []uint64
+	for key, h := range s.All() {
+		if now.After(h.until) {
+			silent = append(silent, key)
+		}
+	}
+	for _, key := range silent {
+		s.Delete(key)
+	}
+	s.sweepAt = max(2*s.Len(), fewPeers)
+}
+
+// lateHost returns what is known of the peer's, or zero if it is prompt or silent.
+func (l *Lane) lateHost(now time.Time, p *peer) lateHost {
+	if l.late.Len() == 0 {
+		return lateHost{}
+	}
+	h := l.late.Get(bucketAt(p.host, p.id))
+	if now.Add(-l.lag(now)).After(h.until) {
+		return lateHost{}
+	}
+	return h
+}
+
+// queued reports whether a packet is still in the queue of the peer's host.
+func (l *Lane) queued(now time.Time, p *peer, number tick) bool {
+	h := l.lateHost(now, p)
+	return h.delay > 0 && number+ticks(clockSlack) > h.reached
+}
