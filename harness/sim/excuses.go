@@ -83,11 +83,11 @@ func (w *world) lose(m *wire.Data) {
 	}
 }
 
-// parted reports whether one of two tasks' hosts is paused, or cut off from another of them. In mid-move a task has two.
+// parted reports whether one of two tasks' hosts is paused, short of CPU, or cut off from another of them. In mid-move a task has two.
 func (w *world) parted(a, b *life) bool {
 	hosts := w.appendHosts(w.appendHosts(make([]*hostNode, 0, 4), a), b)
 	return slices.ContainsFunc(hosts, func(h *hostNode) bool {
-		return h.paused || slices.ContainsFunc(hosts, func(other *hostNode) bool { return w.blocked(h.node, other.node) })
+		return h.paused || h.processor != nil || slices.ContainsFunc(hosts, func(other *hostNode) bool { return w.blocked(h.node, other.node) })
 	})
 }
 

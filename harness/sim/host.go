@@ -86,6 +86,7 @@ func (h *hostNode) registered(c *call) {
 		Name: h.name, Rack: h.rack, Zone: h.zone(), Kinds: []string{kindName}, Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
+		Lag: func(int, time.Time) time.Duration { return h.lag },
 		Runtime: guest.NewRuntime(guest.Config{
 			Kinds:   map[string]guest.Kind{kindName: {New: h.createTask, Restore: h.restoreTask}},
 			Offload: h.offload, Enter: func(f func(time.Time)) { f(h.now()) }, Logger: h.logger(),

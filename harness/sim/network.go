@@ -127,6 +127,9 @@ func (n *node) Send(to addr.Locator, m wire.Message) {
 	if m, ok := m.(*wire.Handoff); ok {
 		w.noteHandoff(n, m)
 	}
+	if m.Type() == wire.TypeData && n.processor != nil {
+		n.processor.spend(w.now)
+	}
 	p := w.newPacket(n, w.byPlace[to])
 	if p.data = n.codec.Seal(p.data, to, m); p.to == nil {
 		return
@@ -216,9 +219,14 @@ func (w *world) deliver(p *packet) {
 	switch n := p.to; {
 	case n.logic == nil || w.blocked(p.from, n):
 		w.trace.packet(p, "unheard")
+	case n.queues(p):
+		return
 	case n.paused:
-		if len(n.backlog) < maxBacklog {
-			n.backlog = append(n.backlog, func(now time.Time) { w.receive(now, p) })
+		if arrived := w.now; len(n.backlog) < maxBacklog {
+			n.backlog = append(n.backlog, func(now time.Time) {
+				n.lag = w.now - arrived
+				w.receive(now, p)
+			})
 		}
 		return
 	default:
@@ -253,6 +261,7 @@ func (w *world) receive(now time.Time, p *packet) {
 		return
 	}
 	if m, ok := m.(*wire.Data); ok {
+		m.Waited = n.lag
 		w.carrying, w.arrival = m, hop{node: n, stamp: m.Stamp, flags: m.Flags, prev: p.trail}
 		w.checkTrail(m, &w.arrival)
 	}

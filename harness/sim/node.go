@@ -35,6 +35,9 @@ type node struct {
 	// backlog is what came during a pause.
 	backlog []func(now time.Time)
 
+	processor *processor    // nil if the node takes no time
+	lag       time.Duration // how long the datagram that it is reading has waited
+
 	skew  time.Duration // of its clock
 	armed time.Duration // when its alarm rings, or zero
 	spins int
@@ -121,6 +124,10 @@ func (n *node) ring() {
 func (n *node) halt() {
 	n.life++
 	n.up, n.paused, n.logic, n.backlog, n.armed = false, false, nil, nil, 0
+	n.lag = 0
+	if n.processor != nil {
+		n.processor.unread = nil
+	}
 	n.newCodec()
 	n.w.haunt(n.lastWords, 600)
 	n.lastWords = nil
@@ -160,6 +167,8 @@ func (n *node) unpause() {
 		}
 	}
 	n.settle()
+	n.lag = 0
+	n.readLater()
 }
 
 // jump moves the node's clock forward. Perch reads only the monotonic clock, which never goes back.
