@@ -351,6 +351,31 @@ static void tiles(void) {
 	}
 }
 
+static char *heap;
+static long heap_size;
+
+// It writes to 60,000 pages a second, as redis does for 20,000 values.
+static void *write_at_random(void *unused) {
+	for (long due = now(), seed = 1;; usleep(200))
+		for (; due < now(); due += 1000000000 / 60000) heap[(uint64_t)(seed = seed * 6364136223846793005 + 1) / 65536 % heap_size]++;
+}
+
+static void busy_heap(long mebibytes) {
+	heap = mmap(0, heap_size = mebibytes << 20, RW, anonymous, -1, 0);
+	memset(heap, 1, heap_size);
+	CHECK(!pthread_create(&(pthread_t){0}, 0, write_at_random, 0));
+	FOR_EACH_QUESTION {}
+}
+
+static void *park(void *unused) {
+	for (;;) syscall(SYS_futex, &(int){0}, FUTEX_WAIT_PRIVATE, 0, 0);
+}
+
+static void idle_threads(long threads) {
+	while (threads--) CHECK(!pthread_create(&(pthread_t){0}, 0, park, 0));
+	FOR_EACH_QUESTION {}
+}
+
 int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
@@ -373,5 +398,7 @@ int main(int argc, char **argv) {
 	KIND(clock_reader);
 	KIND(sleeping_threads);
 	KIND(tiles);
+	if (!strcmp(argv[1], "busy_heap")) busy_heap(atol(argv[2]));
+	if (!strcmp(argv[1], "idle_threads")) idle_threads(atol(argv[2]));
 	abort();
 }
