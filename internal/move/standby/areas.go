@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -237,6 +238,12 @@ func changeAreas(t *Standby, changes []areaChange) error {
 		return err
 	}
 	return joinAreas(t)
+}
+
+// areaAt returns nil if the source has none at an address.
+func (t *Standby) areaAt(address uint64) *area {
+	a, _ := areaAt(t.areas[sort.Search(len(t.areas), func(i int) bool { return t.areas[i].End > address }):], address)
+	return a
 }
 
 // protect names the area's key only if the standby has keys, since a processor without them lacks that call.

@@ -115,6 +115,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"divided-area", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},
+		{"huge-pages", root},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)

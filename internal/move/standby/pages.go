@@ -15,8 +15,8 @@ import (
 type pageKind struct{ room []byte }
 
 type pageLists struct {
-	// Drop and Send have the bytes of lists of spans.
-	Drop, Send []byte
+	// These have the bytes of lists of spans.
+	Drop, Send, Huge []byte
 	// Copied counts the bytes of its own that the process has in files' areas.
 	Copied uint64
 }
@@ -32,7 +32,7 @@ func (k *pageKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
-	if err := s.put(pageLists{bytesOfAll(changes.Drop), bytesOfAll(changes.Send), changes.Copied}); err != nil {
+	if err := s.put(pageLists{bytesOfAll(changes.Drop), bytesOfAll(changes.Send), bytesOfAll(changes.Huge), changes.Copied}); err != nil {
 		return err
 	}
 	s.pageBytes = 0
@@ -63,7 +63,11 @@ func (k *pageKind) receive(t *Standby) error {
 	if err := t.stub.run(t.pid); err != nil {
 		return err
 	}
-	err := k.eachChunk(send, func(spans []precopy.Span, room []byte) error {
+	huge := fromBytes[precopy.Span](lists.Huge)
+	err := k.eachChunk(send, func(spans []precopy.Span, room []byte) (err error) {
+		if huge, err = makeHugePages(t, huge, spans[len(spans)-1].End); err != nil {
+			return err
+		}
 		if _, err := io.ReadFull(t.stream, room); err != nil {
 			return err
 		}
@@ -82,6 +86,27 @@ func (k *pageKind) receive(t *Standby) error {
 		return err
 	}
 	return t.mapped.checkCopies(t, lists.Copied)
+}
+
+// makeHugePages is for the blocks that are about to be written, up to an address, and returns the rest. A standby otherwise
+// has huge pages off until its last round, or each lone page that it is given would take 2 MiB. The freeze makes none, since
+// finding one can take long.
+func makeHugePages(t *Standby, blocks []precopy.Span, upTo uint64) (rest []precopy.Span, _ error) {
+	const hugeSize, ahead = 2 << 20, 8 << 20
+	if len(blocks) == 0 || blocks[0].Start >= upTo || t.frozen || t.process.NoHugePages {
+		return blocks, nil
+	}
+	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+	for len(blocks) > 0 && blocks[0].Start < upTo+ahead {
+		if a := t.areaAt(blocks[0].Start); a != nil && a.Flags&unix.PROT_WRITE != 0 && a.Flags&vmKey == 0 {
+			t.stub.add(unix.SYS_MADVISE, blocks[0].Start, pageSize, unix.MADV_POPULATE_WRITE)
+		}
+		if blocks[0].Start += hugeSize; blocks[0].Size() == 0 {
+			blocks = blocks[1:]
+		}
+	}
+	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
+	return blocks, t.stub.run(t.pid)
 }
 
 // writePages refuses a failure, which comes when this host's copy of a mapped file has just shrunk.

@@ -162,6 +162,7 @@ func (k *processKind) receive(t *Standby) error {
 			return err
 		}
 		k.fresh, t.process, t.limits = &fresh, fresh, record.Limits
+		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1) // See makeHugePages.
 	}
 	wanted, had := m.State, t.process
 	if name := difference(wanted.Fixed, k.fresh.Fixed); name != "" {
@@ -183,9 +184,6 @@ func (k *processKind) receive(t *Standby) error {
 	}
 	for command := range eachBit(wanted.Membarrier &^ had.Membarrier) { // Each may wait for RCU, which the freeze must not.
 		t.stub.add(unix.SYS_MEMBARRIER, 1<<command)
-	}
-	if wanted.NoHugePages != had.NoHugePages { // This must not wait for the freeze, since it decides how pages are kept.
-		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, number(wanted.NoHugePages))
 	}
 	if t.frozen {
 		const keepProgram = 0xffffffff << 32

@@ -398,6 +398,7 @@ func (leaderKind) receive(t *Standby) error {
 		return err
 	}
 	first.Settings.apply(t.stub, &t.fresh.Settings)
+	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, number(t.process.NoHugePages))
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, t.process.Dumpable) // Each change of credentials has reset it.
 	return t.stub.run(t.pid)
 }

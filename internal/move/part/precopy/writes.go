@@ -57,6 +57,8 @@ func (w *Writes) Register(s Span) { _ = w.tracker.faults.register(s) }
 type Changes struct {
 	// Send has the pages that it must be given, and Drop those that it must drop.
 	Send, Drop []Span
+	// Huge has those of Send that are new to it, and fill blocks that the process has had as huge pages.
+	Huge []Span
 	// Copied counts the bytes that it then has of its own in files' areas.
 	Copied uint64
 }
@@ -98,6 +100,11 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	data := copied.plus(found.data).plus(quiet)
 	clean = clean.plus(found.clean).plus(quiet).minus(found.moved)
 	changes := Changes{Send: data.minus(held.within(clean).minus(setOf(w.stale...))), Drop: held.minus(data), Copied: copied.size()}
+	for _, s := range data.minus(held).within(w.tracker.wasHuge) {
+		if blocks := s.inner(huge); blocks.Size() > 0 {
+			changes.Huge = append(changes.Huge, blocks)
+		}
+	}
 	w.held, w.stale = data, nil
 	return changes, nil
 }

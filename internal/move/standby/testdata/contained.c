@@ -351,6 +351,26 @@ static void tiles(void) {
 	}
 }
 
+static long anonymous_kibibytes(const char *key) {
+	char text[4096] = {0};
+	int fd = open("/proc/self/smaps_rollup", O_RDONLY);
+	CHECK(read(fd, text, sizeof text - 1) > 0 && !close(fd));
+	return atol(strstr(text, key) + strlen(key));
+}
+
+// A few pages of a large area must not become huge ones, and a full block must stay one.
+static void huge_pages(void) {
+	enum { huge = 2 << 20, blocks = 32 };
+	char *area = (char *)(((long)mmap(0, (blocks + 1) * huge, RW, anonymous, -1, 0) + huge - 1) & -huge);
+	for (int i = 1; i < blocks; i++) area[i * huge] = 1;
+	if (madvise(area, blocks * huge, MADV_HUGEPAGE)) unsupported();
+	for (int i = 1; i < blocks; i++) CHECK(!madvise(area + i * huge + page, huge - page, MADV_DONTNEED));
+	memset(area, 1, huge);
+	if (!anonymous_kibibytes("AnonHugePages:")) unsupported();
+	// The kernel may fill some blocks by itself, but not so many so soon.
+	FOR_EACH_QUESTION CHECK(anonymous_kibibytes("AnonHugePages:") >= 2048 && anonymous_kibibytes("Anonymous:") < blocks * 2048 * 3 / 4 && !prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0));
+}
+
 static char *heap;
 static long heap_size;
 
@@ -398,6 +418,7 @@ int main(int argc, char **argv) {
 	KIND(clock_reader);
 	KIND(sleeping_threads);
 	KIND(tiles);
+	KIND(huge_pages);
 	if (!strcmp(argv[1], "busy_heap")) busy_heap(atol(argv[2]));
 	if (!strcmp(argv[1], "idle_threads")) idle_threads(atol(argv[2]));
 	abort();
