@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/mover"
 )
 
@@ -156,7 +157,10 @@ func (d *dispatcher) launch(spec moverSpec, link *link) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	go func() { _ = cmd.Wait() }() // a step's caller hears of its end
+	go func() {
+		_ = cmd.Wait() // a step's caller hears of its end
+		priority.Sweep()
+	}()
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/move/criu"
+	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/task/records"
@@ -52,6 +53,7 @@ func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) 
 	}
 	m := &Mover{logDir: logDir, cluster: cluster, logger: logger, watches: map[addr.ID]net.Conn{}}
 	m.cgroup = moverCgroup
+	priority.Sweep()
 	m.complain = func(t mover.Task, line string) {
 		logger.Warn("a task's mover has complained", "task", t.ID, "text", line)
 	}

@@ -16,6 +16,7 @@ import (
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/internal/move/part/files"
+	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/mover"
 )
 
@@ -49,6 +50,7 @@ func runMover(text string) error {
 	if err := exposeToOOMKiller(); err != nil {
 		return err
 	}
+	priority.Enter()
 	listener, err := inheritedListener(listenerFD)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package containers
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -128,7 +129,21 @@ func (v *traveller) try(what string) error {
 		return !v.a.runs(moverWords) && !v.b.runs(moverWords) && !v.other(v.at).runs(supervisorWords)
 	})
 	v.inspect(what)
+	v.eventually(what+": no weight is left raised", func() bool { return !v.a.hasRaisedTask() && !v.b.hasRaisedTask() })
 	return err
+}
+
+// hasRaisedTask reports whether any cgroup of the machine, but for a mover's own, has a freeze's weight.
+func (m *machine) hasRaisedTask() (raised bool) {
+	top, _ := m.Cgroups.CPU()
+	_ = filepath.WalkDir(top.Dir(), func(path string, entry fs.DirEntry, err error) error { // cgroups come and go meanwhile
+		if err == nil && entry.IsDir() && !strings.HasPrefix(entry.Name(), "perch-mover-") {
+			weight, _ := top.At(strings.TrimPrefix(path, top.Mount)).Weight()
+			raised = raised || weight == top.RaisedWeight()
+		}
+		return nil
+	})
+	return raised
 }
 
 func (v *traveller) inspect(what string) {

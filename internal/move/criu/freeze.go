@@ -32,7 +32,7 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 	if len(p.pages) == 0 || p.pages[0].ended {
 		return errors.New("the checkpoint was not prepared")
 	}
-	defer hurry()()
+	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
 	if err := p.workload.Pause(ctx, t, p.trees); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
@@ -133,8 +134,8 @@ func (s setting) read(dir string) (value string, unusual bool, err error) {
 	if dir == "" || s.file == "" {
 		return "", false, fs.ErrNotExist
 	}
-	text, err := os.ReadFile(filepath.Join(dir, s.file))
-	value, usual := strings.TrimSpace(string(text)), s.usual
+	value, err = cgroup.OwnersSetting(dir, s.file)
+	usual := s.usual
 	if err == nil && usual == inherited {
 		usual, _, err = setting{file: s.file}.read(filepath.Dir(dir))
 	}

@@ -16,6 +16,7 @@ import (
 
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/move/part/precopy"
+	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/net/netrules"
 	"perch.example/perch/mover"
 )
@@ -63,6 +64,7 @@ type Pipeline struct {
 	rules    netrules.Rules // at the target, until they are applied
 	loopback bool           // it may be held
 	paths    claim
+	urgency  urgency
 
 	engine     mover.Engine
 	departures departures // of each tree, at the source of a move by standbys
@@ -150,8 +152,12 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 	if err := out.close(); err != nil {
 		return err
 	}
+	p.urgency.findCgroups(p.workload, p.trees)
 	out = newSender(preface)
-	atTurn := func() error { return p.sendOutskirtsAhead(t, out) }
+	atTurn := func() error {
+		p.urgency.begin(t)
+		return p.sendOutskirtsAhead(t, out)
+	}
 	if err := copyInRounds(ctx, out, p.copiers(), atTurn); err != nil {
 		return err
 	}
@@ -314,15 +320,18 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	if p.engine.Name != "" {
 		mover.UsesEngine(ctx, p.engine)
 	}
+	defer p.urgency.begin(t) // the rounds end at the task's turn
 	if p.engine.Name != mover.Standby {
 		if err := p.readyRestore(ctx, t); err != nil {
 			return err
 		}
+		p.urgency.findCgroups(p.workload, p.trees)
 		return p.receive(head, p.withMemory(p.carrierStreams(ahead)))
 	}
 	if err := p.launchStandbys(ctx, openings); err != nil {
 		return mover.Fallback(err)
 	}
+	p.urgency.findCgroups(p.workload, p.trees)
 	streams = p.carrierStreams(ahead)
 	for i, a := range p.arrivals {
 		streams[standbyStream(p.trees[i])] = a.receiveRounds
@@ -392,8 +401,8 @@ func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) e
 	if len(p.stages) == 0 || p.trees[0].Root != 0 {
 		return errors.New("the restore was not prepared")
 	}
-	if !t.Cold { // whose new process would inherit it
-		defer hurry()()
+	if !t.Cold {
+		defer p.urgency.raiseTask()()
 	}
 	streams := p.carrierStreams(func(c Carrier, from io.Reader) error { return c.Receive(ctx, p.trees, from) })
 	if p.arrivals != nil {
@@ -510,6 +519,7 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	stamp.At("resume")
 	if p.trees == nil && !t.Untouched { // the last mover died in a move
+		priority.Sweep()
 		p.loopback = true
 		if err := p.takeOverResume(); err != nil {
 			return err
@@ -555,6 +565,7 @@ func (p *Pipeline) releaseLoopback(t mover.Task) error {
 
 // Tidy frees what the last move held. It is for after Resume, which packets wait for.
 func (p *Pipeline) Tidy() error {
+	p.urgency.end()
 	p.settings.close()
 	p.closePages()
 	err := errors.Join(p.workload.Tidy(), p.dir.clear(), p.paths.keep())
@@ -566,6 +577,7 @@ func (p *Pipeline) Tidy() error {
 
 // Discard implements mover.Mover.
 func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
+	p.urgency.end()
 	p.letGo()
 	p.closeStandbys() // first, since a process does not end until its tracer lets go
 	if err := p.workload.Discard(ctx, t); err != nil {

@@ -139,7 +139,7 @@ func (d *standbyDeparture) copier(tree Tree) copier {
 
 // freezeForStandbys is the checkpoint of such a move. Once every tree has stopped, all its parts run at once.
 func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sender, sendRest func() error) error {
-	defer hurry()()
+	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
 	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) }); err != nil {
 		return mover.Fallback(err)

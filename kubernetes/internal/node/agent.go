@@ -29,6 +29,9 @@ const (
 	agentCgroup = "/perch-agent"
 )
 
+// agentWeight is that of the package's slice, as a multiple of an ordinary cgroup's.
+const agentWeight = 100
+
 const (
 	restartPause = 100 * time.Millisecond
 	// An agent that ends within shortLife so many times in a row is left to kubelet, which shows that and backs off.
@@ -168,6 +171,9 @@ func leaveContainer(pid int) error {
 	own := slices.DeleteFunc(first.At(agentCgroup).Mounted(), func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "cpuset") })
 	for _, c := range own {
 		err = errors.Join(err, os.MkdirAll(c.Dir(), 0o755))
+	}
+	if cpu, found := own.CPU(); found { // Nice counts only within a cgroup, and packets must not wait behind busy pods.
+		_ = cpu.SetWeight(agentWeight * cpu.OrdinaryWeight()) // it has none unless kubelet weighs pods
 	}
 	return errors.Join(err, first.Join(pid), own.Join(pid))
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"perch.example/perch/internal/move/priority"
 )
 
 // smallestProcess is the memory below which CRIU copies a process about as soon as it can inherit its pages.
@@ -197,6 +199,8 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 	if r.Early && len(s.trackers) == 0 {
 		return s.errForked()
 	}
+	// From here on, the task's threads may wait for this process: for their tracer, or for the lock on their areas.
+	defer priority.Hurry()()
 	if !r.Early {
 		if err := s.track(processes, large, r); err != nil {
 			return err

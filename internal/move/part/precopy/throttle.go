@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/priority"
 )
 
 const throttlePeriod = 10 * time.Millisecond
@@ -18,6 +19,7 @@ const throttlePeriod = 10 * time.Millisecond
 // Throttle keeps the processes that are followed from running for a percentage of every 10 ms, until ctx ends. It stops
 // them as their tracer, since a signal, a freezer or a cgroup's quota would outlast a caller that is killed.
 func (s *Source) Throttle(ctx context.Context, percent *atomic.Int64) {
+	defer priority.Hurry()() // or a hold would last for as long as this process waits for a core
 	for ctx.Err() == nil {
 		_ = spare.Thread(func() (err error) { // whose end frees a thread that was slow to stop
 			for err == nil && ctx.Err() == nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"sync/atomic"
+
+	"perch.example/perch/internal/move/priority"
 )
 
 // Writes tells which of a process's private pages a copy lacks. It is the tracking of a [Source], for a caller that keeps
@@ -42,6 +44,7 @@ func FollowWrites(pid int) (*Writes, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer priority.Hurry()()
 	t.faults, err = openUserfault(pid)
 	if err != nil {
 		t.close()
@@ -66,6 +69,7 @@ type Changes struct {
 // Scan finds what has changed since the last. areas are in order, and emptied are the spans that the copy has mapped afresh
 // meanwhile.
 func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, error) {
+	defer priority.Hurry()() // a scan holds the lock on the process's areas
 	var anonymous, tracked set
 	w.copies.areas = nil
 	for _, a := range areas {
