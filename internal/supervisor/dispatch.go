@@ -1,24 +1,17 @@
 package supervisor
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
-	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/spare"
-	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/mover"
 )
 
@@ -28,10 +21,7 @@ const discardTries = 3
 // A dispatcher gives each step to its task's mover, and starts one if the step needs that. It keeps nothing that the
 // agent's next process needs.
 type dispatcher struct {
-	// cgroup names the one in which movers run under systemd. Without it they have this process's cgroups and priority.
-	cgroup string
-	// complain takes each line that a mover prints.
-	complain func(t mover.Task, line string)
+	movers pool
 
 	mu    sync.Mutex
 	turns map[string]chan struct{} // by token: closed when the copy's present call has ended
@@ -56,7 +46,7 @@ func (d *dispatcher) inTurn(ctx context.Context, t mover.Task, call func() error
 		delete(d.turns, t.Token)
 		close(ended)
 	}()
-	return call()
+	return watched(moverPath(t), call)
 }
 
 // takeTurn returns nil if it has, and otherwise what to wait for.
@@ -87,16 +77,12 @@ func (d *dispatcher) call(t mover.Task, step func(mover.Mover) error) error {
 	if !absent(err) || t.Container == "" && !hasLink(t) {
 		return err
 	}
-	return d.callNew(t, t.Cold, step)
+	return d.callNew(t, step)
 }
 
-// callNew starts a mover for a step. inNetwork puts a container's in the task's network namespace, where a program's always is.
-func (d *dispatcher) callNew(t mover.Task, inNetwork bool, step func(mover.Mover) error) error {
+// callNew gives a task a mover for a step.
+func (d *dispatcher) callNew(t mover.Task, step func(mover.Mover) error) error {
 	spec := moverSpec{Kind: containerKind, Task: t, Socket: moverPath(t)}
-	enter := spare.Thread
-	if inNetwork && t.NetNS != nil {
-		enter = t.Enter
-	}
 	link, err := dialLink(t)
 	if err != nil && (!absent(err) || t.Container == "" && hasLink(t)) { // only a container outlives its supervisor
 		return err
@@ -108,70 +94,14 @@ func (d *dispatcher) callNew(t mover.Task, inNetwork bool, step func(mover.Mover
 			return err
 		}
 	}
-	if spec.Kind == programKind {
-		enter = spare.Thread
-	}
 	// Neither failure may pass for a task that has no mover, and so nothing to resume.
-	if err := enter(func() error { return d.launch(spec, link) }); err != nil {
+	if err := d.movers.assign(spec, link); err != nil {
 		return fmt.Errorf("%w: start it: %s", mover.ErrUnreachable, err.Error())
 	}
 	if err := step(mover.Socket(spec.Socket)); !absent(err) {
 		return err
 	}
 	return fmt.Errorf("%w: it has ended as soon as it began", mover.ErrUnreachable)
-}
-
-// launch starts a mover that outlives the agent. It leaves the calling thread unfit for other work.
-func (d *dispatcher) launch(spec moverSpec, link *link) error {
-	text, err := json.Marshal(spec)
-	if err != nil {
-		return err
-	}
-	// The socket is made here, so it takes calls before the mover has begun.
-	listener, err := listen(spec.Socket, "unixpacket")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = listener.Close() }()
-	complaints, stderr, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = stderr.Close() }()
-	go d.passComplaints(spec.Task, complaints)
-	cmd := exec.Command("/proc/self/exe", Command, moverCommand, string(text))
-	cmd.Args[0], cmd.Dir, cmd.Stderr, cmd.ExtraFiles = "perch", "/", stderr, []*os.File{listener}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if d.cgroup != "" {
-		done, err := makeOrdinary(cmd, d.cgroup)
-		if err != nil {
-			return err
-		}
-		defer done()
-	}
-	if spec.Kind == containerKind {
-		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
-	} else if err := link.enter(); err != nil {
-		return fmt.Errorf("enter the program's namespaces: %w", err)
-	}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	go func() {
-		_ = cmd.Wait() // a step's caller hears of its end
-		priority.Sweep()
-	}()
-	return nil
-}
-
-func (d *dispatcher) passComplaints(t mover.Task, from *os.File) {
-	defer func() { _ = from.Close() }()
-	const most = 40 // which has the cause of a crash, and the stack that met it
-	for count, lines := 0, bufio.NewScanner(from); lines.Scan(); count++ {
-		if line := strings.TrimSpace(lines.Text()); count < most && line != "" {
-			d.complain(t, line)
-		}
-	}
 }
 
 var errUnsupervised = mover.Obstacle{
@@ -219,7 +149,7 @@ func (d *dispatcher) Checkpoint(ctx context.Context, t mover.Task, state io.Writ
 // PrepareRestore implements mover.Mover. The task has its network namespace, and its supervisor if it needs one.
 func (d *dispatcher) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	return d.inTurn(ctx, t, func() error {
-		return d.callNew(t, true, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, preface) })
+		return d.callNew(t, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, preface) })
 	})
 }
 
@@ -230,6 +160,17 @@ func (d *dispatcher) Restore(ctx context.Context, t mover.Task, state io.Reader)
 
 // Resume implements mover.Mover.
 func (d *dispatcher) Resume(ctx context.Context, t mover.Task) error {
+	err := d.resume(ctx, t)
+	if !isOverdue(err) {
+		return err
+	}
+	// Its mover has been killed, and the agent does not repeat a step that is late.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumePatience)
+	defer cancel()
+	return d.resume(ctx, t)
+}
+
+func (d *dispatcher) resume(ctx context.Context, t mover.Task) error {
 	return d.inTurn(ctx, t, func() error {
 		resume := func(m mover.Mover) error { return m.Resume(ctx, t) }
 		err := resume(moverOf(t))

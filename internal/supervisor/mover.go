@@ -52,9 +52,9 @@ func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) 
 		return nil, err
 	}
 	m := &Mover{logDir: logDir, cluster: cluster, logger: logger, watches: map[addr.ID]net.Conn{}}
-	m.cgroup = moverCgroup
+	m.movers.cgroup = moverCgroup
 	priority.Sweep()
-	m.complain = func(t mover.Task, line string) {
+	m.movers.complain = func(t mover.Task, line string) {
 		logger.Warn("a task's mover has complained", "task", t.ID, "text", line)
 	}
 	all, err := machine.Attachments()

@@ -2,30 +2,38 @@ package supervisor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/base/unixmsg"
 	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/mover"
 )
 
-// moverCommand follows Command in the arguments of a mover's process. A moverSpec comes next.
+// moverCommand follows Command in the arguments of a mover's process.
 const moverCommand = "move"
+
+// lineFD is the descriptor at which a mover is given its tasks.
+const lineFD = 3
 
 // maxMoverThreads is how many of a mover's goroutines run at once. More would use up an arriving program's reserved ids.
 const maxMoverThreads = 8
 
+// A moverSpec gives a mover a task. It comes with the listener for the task's steps, and for any task but the first, with a
+// copy of the machine's mounts.
 type moverSpec struct {
 	Kind kind       `json:"kind"`
 	Task mover.Task `json:"task"`
@@ -35,30 +43,79 @@ type moverSpec struct {
 	Supervised bool `json:"supervised,omitempty"`
 }
 
-// runMover is the process that checks or moves one task. It ends with the check or the move.
-func runMover(text string) error {
-	runtime.LockOSThread() // others take the first thread's user and namespaces for the process's
+// runMover is the process that checks or moves tasks, one after another, until its line is closed.
+func runMover() error {
 	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
-	var spec moverSpec
-	if err := json.Unmarshal([]byte(text), &spec); err != nil {
-		return fmt.Errorf("only Perch itself runs this command: %w", err)
-	}
-	if err := unix.CloseRange(listenerFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+	if err := unix.CloseRange(lineFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
 	}
 	if err := exposeToOOMKiller(); err != nil {
 		return err
 	}
 	priority.Enter()
-	listener, err := inheritedListener(listenerFD)
+	line, err := connAt(lineFD)
+	if err != nil {
+		return fmt.Errorf("only Perch itself runs this command: %w", err)
+	}
+	stamp.Open()
+	criu.Warm()
+	atRest, err := listHoldings()
 	if err != nil {
 		return err
 	}
-	if spec.Kind == containerKind { // a program's has its supervisor's mounts
-		if err := enslaveMounts(); err != nil {
+	for {
+		spec, listener, err := takeTask(line)
+		if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {
+			return nil
+		}
+		if err != nil {
 			return err
 		}
+		if err := serveTask(spec, listener); err != nil || spec.Supervised { // a supervisor waits for its mover's end
+			return err
+		}
+		if err := rest(atRest); err != nil {
+			stamp.At("retired: " + err.Error())
+			return nil // which costs the next task only a start
+		}
+		_ = unixmsg.Send(line, none{}) // If the line is closed, takeTask finds that.
+	}
+}
+
+// takeTask waits for the next, and gives this process the mounts that it needs.
+func takeTask(line *net.UnixConn) (spec moverSpec, listener *net.UnixListener, err error) {
+	passed, err := unixmsg.Receive(line, &spec)
+	if err != nil {
+		return spec, nil, err
+	}
+	defer passed.Close()
+	showIdle(false)
+	if mounts := passed.At(1); mounts != nil {
+		if err := replaceMounts(int(mounts.Fd())); err != nil {
+			return spec, nil, fmt.Errorf("take the machine's mounts: %w", err)
+		}
+		if err := unixmsg.Send(line, none{}); err != nil && !errors.Is(err, unix.EPIPE) { // the next agent may have a step for it
+			return spec, nil, err
+		}
+	} else if spec.Kind == containerKind { // a program's has its supervisor's mounts
+		if err := enslaveMounts(); err != nil {
+			return spec, nil, err
+		}
+	}
+	if err := claimListener(passed.At(0)); err != nil {
+		return spec, nil, err
+	}
+	anyListener, err := net.FileListener(passed.At(0))
+	if err != nil {
+		return spec, nil, err
+	}
+	return spec, anyListener.(*net.UnixListener), nil
+}
+
+// serveTask returns when a task's check or move has ended.
+func serveTask(spec moverSpec, listener *net.UnixListener) error {
+	if spec.Kind == containerKind {
 		if err := mountScratch(spec.Task); err != nil {
 			return err
 		}
@@ -68,13 +125,38 @@ func runMover(text string) error {
 	if err != nil {
 		return err
 	}
+	defer s.close()
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		<-s.left
 		cancel()
 	}()
 	mover.Serve(ctx, listener, s)
-	return s.do(func() error { return nil }) // which waits for a move's tidying
+	return nil
+}
+
+// rest leaves nothing of the last task in this process.
+func rest(atRest holdings) error {
+	if err := atRest.awaitReturn(); err != nil {
+		return err
+	}
+	if err := dropMounts(); err != nil {
+		return err
+	}
+	showIdle(true)
+	return nil
+}
+
+// showIdle changes the command line that ps shows, whose memory os.Args shares.
+func showIdle(idle bool) {
+	const busyWords, idleWords = Command + "\x00" + moverCommand, "idle\x00mover"
+	words := unsafe.Slice(unsafe.StringData(os.Args[1]), len(busyWords))
+	clear(words)
+	if idle {
+		copy(words, idleWords)
+	} else {
+		copy(words, busyWords)
+	}
 }
 
 // exposeToOOMKiller gives up the agent's protection. Only a new process can do that before it has children.

@@ -28,6 +28,7 @@ type pipeline interface {
 	mover.Checker
 	Tidy() error
 	Network(mover.Task) (criu.Network, error)
+	ApplyNetwork(mover.Task, criu.Settings) error
 	Workload() criu.Workload
 }
 
@@ -63,6 +64,16 @@ func (s *steps) leave() {
 		_ = os.RemoveAll(s.Socket) // or the next one replaces it
 		close(s.left)
 	})
+}
+
+// close follows leave, and waits for a move's tidying.
+func (s *steps) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.namespace.Close() // which may be nil
+	if s.link != nil {
+		s.link.close()
+	}
 }
 
 // followSupervisor cancels a preparation if the program is told to end, and clears up if the task does end. over says that it
@@ -216,7 +227,7 @@ func (s *steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		if err != nil {
 			return fmt.Errorf("read the task's network settings: %w", err)
 		}
-		if err := network.Apply(); err != nil {
+		if err := s.pipeline.ApplyNetwork(t, network); err != nil {
 			return err
 		}
 		return s.pipeline.PrepareRestore(ctx, t, rest)

@@ -57,15 +57,22 @@ type supervisor struct {
 	runtimes  sync.RWMutex // held for reading while runc runs for a mover
 }
 
+// Others take the first thread's user and namespaces for the process's, so no goroutine but Main's may run there. Only a lock
+// that is taken in an init is certain to be on that thread.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == Command {
+		runtime.LockOSThread()
+	}
+}
+
 // Main supervises a task until it ends or leaves, and returns its program's exit code. It also runs movers and their helpers.
 func Main(args []string) (code int, err error) {
-	if len(args) == 2 && args[0] == moverCommand {
-		return 0, runMover(args[1])
+	if slices.Equal(args, []string{moverCommand}) {
+		return 0, runMover()
 	}
 	if slices.Equal(args, criu.RechargeCommand[1:]) {
 		return 0, criu.Recharge()
 	}
-	runtime.LockOSThread()      // others take the first thread's user and namespaces for the process's
 	debug.SetTraceback("crash") // so that no crash passes for the program's exit
 	s := &supervisor{
 		mail: newMailbox(), ended: make(chan os.Signal, 1), stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{}),
@@ -217,7 +224,8 @@ func (s *supervisor) serve() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	movers := &dispatcher{complain: func(_ mover.Task, line string) { fmt.Fprintln(os.Stderr, "perch: its mover says:", line) }}
+	movers := new(dispatcher)
+	movers.movers.complain = func(_ mover.Task, line string) { fmt.Fprintln(os.Stderr, "perch: its mover says:", line) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() { mover.Serve(ctx, steps, movers) })

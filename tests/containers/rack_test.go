@@ -123,21 +123,22 @@ func TestWhatEachMoveOfADrainCosts(t *testing.T) {
 	if r.Moves.Committed != count || r.Moves.Asked != count || len(r.Unchecked) > 0 {
 		t.Fatalf("the moves were %+v, and these were not checked: %q", r.Moves, r.Unchecked)
 	}
+	const oneMover = 4.5 / count // since as few as one may serve all the moves
 	costs := r.Containers
 	for _, c := range []struct {
-		what       string
-		got, limit float64
+		what              string
+		got, least, limit float64
 	}{
-		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 24},
-		{"programs started at the target", float64(costs.TargetWork.Execs) / count, 12},
-		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, 30},
-		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, 9},
-		{"copies of the container sent", float64(costs.SentBytes) / float64(costs.CopyBytes), 1.5},
+		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 12, 24},
+		{"programs started at the target", float64(costs.TargetWork.Execs) / count, 6, 12},
+		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, oneMover, 18},
+		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, oneMover, 9},
+		{"copies of the container sent", float64(costs.SentBytes) / float64(costs.CopyBytes), 0.75, 1.5},
 	} {
 		t.Logf("%s, for each move: %.2f", c.what, c.got)
 		// A count far under its limit means that the counter is broken, or that the limit guards nothing.
-		if c.got > c.limit || c.got < c.limit/2 {
-			t.Errorf("%s, for each move: %.2f, want from half of %.2f to all of it", c.what, c.got, c.limit)
+		if c.got > c.limit || c.got < c.least {
+			t.Errorf("%s, for each move: %.2f, want from %.2f to %.2f", c.what, c.got, c.least, c.limit)
 		}
 	}
 }

@@ -16,6 +16,9 @@ var file = sync.OnceValue(func() *os.File {
 	return f
 })
 
+// Open opens the file now, which the first stamp otherwise does.
+func Open() { file() }
+
 // At notes that something has just happened, after the time in microseconds.
 func At(event string) {
 	if file() != nil {

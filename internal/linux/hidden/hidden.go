@@ -11,6 +11,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 
@@ -77,9 +78,10 @@ func (t Thread) InVfork() (bool, error) {
 	return at != 0, w.err
 }
 
-// A Probe looks at the threads of one network namespace.
+// A Probe looks at the threads of one network namespace at a time.
 type Probe struct {
 	iterator *link.Iter
+	network  *ebpf.Map // has the namespace's inode, for the iterator to read
 	reader   peek.Reader
 	ways     map[*member][]peek.Field
 	taskSize uint64
@@ -89,11 +91,17 @@ type Probe struct {
 // NewProbe takes the inode of a network namespace. It needs CAP_BPF, CAP_PERFMON and a kernel with BTF.
 func NewProbe(network uint32) (*Probe, error) {
 	b := builder{peek.NewBuilder()}
-	iterator, err := b.load(network)
+	chosen, err := ebpf.NewMap(&ebpf.MapSpec{
+		Name: "perch_network", Type: ebpf.Array, KeySize: 4, ValueSize: 4, MaxEntries: 1, Contents: []ebpf.MapKV{{Key: uint32(0), Value: network}},
+	})
 	if err != nil {
 		return nil, err
 	}
-	p := &Probe{iterator: iterator, ways: b.findMembers(), taskSize: uint64(b.Size("task_struct"))}
+	iterator, err := b.load(chosen)
+	if err != nil {
+		return nil, errors.Join(err, chosen.Close())
+	}
+	p := &Probe{iterator: iterator, network: chosen, ways: b.findMembers(), taskSize: uint64(b.Size("task_struct"))}
 	if p.reader, err = peek.NewReader(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -107,7 +115,12 @@ func NewProbe(network uint32) (*Probe, error) {
 func (p *Probe) ThreadAt(address uint64) Thread { return Thread{probe: p, address: address} }
 
 // Close frees the probe.
-func (p *Probe) Close() error { return errors.Join(p.iterator.Close(), p.reader.Close()) }
+func (p *Probe) Close() error {
+	return errors.Join(p.iterator.Close(), p.network.Close(), p.reader.Close())
+}
+
+// SetNetwork turns the probe to the namespace with an inode. It must not overlap a call of Threads.
+func (p *Probe) SetNetwork(network uint32) error { return p.network.Put(uint32(0), network) }
 
 // Threads returns those in the namespace and the caller's own, by their ids.
 func (p *Probe) Threads() (map[int]Thread, error) {

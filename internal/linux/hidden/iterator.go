@@ -118,7 +118,7 @@ func factAt(i int) int16 { return recordAt + int16(unsafe.Offsetof(record{}.Fact
 const output, task, caller, kept = asm.R6, asm.R7, asm.R8, asm.R9
 
 // load builds the iterator for the running kernel.
-func (b builder) load(network uint32) (*link.Iter, error) {
+func (b builder) load(network *ebpf.Map) (*link.Iter, error) {
 	b.iterator(network)
 	program, err := b.Load("perch_hidden", ebpf.AttachTraceIter, "task")
 	if err != nil {
@@ -135,7 +135,7 @@ func (b builder) read(to int16, from asm.Register, names ...string) {
 	b.Read(to, from, "task_struct", names...)
 }
 
-func (b builder) iterator(network uint32) {
+func (b builder) iterator(network *ebpf.Map) {
 	b.Add(
 		asm.LoadMem(output, asm.R1, 0, asm.DWord), asm.LoadMem(output, output, 0, asm.DWord), // ctx->meta->seq
 		asm.LoadMem(task, asm.R1, 8, asm.DWord), asm.JEq.Imm(task, 0, "end"),
@@ -148,7 +148,10 @@ func (b builder) iterator(network uint32) {
 	b.read(scratch, task, "tgid")
 	b.Add(asm.LoadMem(asm.R1, asm.RFP, scratch, asm.DWord), asm.JEq.Reg(asm.R1, kept, "take"))
 	b.read(scratch, task, "nsproxy.net_ns.ns.inum")
-	b.Add(asm.LoadMem(asm.R1, asm.RFP, scratch, asm.DWord), asm.JNE.Imm32(asm.R1, int32(network), "end"))
+	b.Add(
+		asm.LoadMapValue(asm.R2, network.FD(), 0), asm.LoadMem(asm.R2, asm.R2, 0, asm.Word),
+		asm.LoadMem(asm.R1, asm.RFP, scratch, asm.DWord), asm.JNE.Reg32(asm.R1, asm.R2, "end"),
+	)
 
 	b.Add(asm.Mov.Imm(asm.R1, 0).WithSymbol("take"))
 	for at := recordAt; at < scratch; at += 8 {

@@ -189,7 +189,7 @@ func (c *Container) withDumps(t mover.Task, kind int16, f func(lock *os.File) er
 	return f(lock)
 }
 
-// Adopt implements Workload. The mover is in the task's new network namespace.
+// Adopt implements Workload.
 func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage) ([]Tree, error) {
 	var d description
 	if err := json.Unmarshal(text, &d); err != nil {
@@ -360,6 +360,8 @@ func (c *Container) Discard(ctx context.Context, t mover.Task) (err error) {
 	if err := errors.Join(err, c.Tidy(), c.each(func(m *member) error { return m.end(ctx) })); err != nil {
 		return err
 	}
-	err = c.each(func(m *member) error { return errors.Join(c.newBrake(m).forget(), os.RemoveAll(c.restoredNote(m))) })
+	err = c.each(func(m *member) error {
+		return errors.Join(cmp.Or(m.brake, c.newBrake(m)).forget(), os.RemoveAll(c.restoredNote(m)))
+	})
 	return errors.Join(err, os.RemoveAll(c.bundles()), os.RemoveAll(c.note), os.RemoveAll(c.notePath(stoppingNoteName)))
 }

@@ -74,7 +74,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 				t.Fatalf("PrepareRestore: %v", err)
 			}
 			if c.state != nil {
-				if err := container.Restore(t.Context(), mover.Task{}, bytes.NewReader(c.state)); (err == nil) != c.wantedDeletion {
+				if err := container.Restore(t.Context(), mover.Task{Namespace: "/proc/self/ns/net"}, bytes.NewReader(c.state)); (err == nil) != c.wantedDeletion {
 					t.Fatalf("Restore: %v", err)
 				}
 			}

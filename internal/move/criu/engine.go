@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"perch.example/perch/internal/move/standby"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/mover"
 )
 
@@ -35,8 +36,10 @@ var errSwitchedOff = errors.New("the standby is switched off")
 
 var standbyEngine = sync.OnceValues(standby.Open)
 
-// Warm does ahead what a process's first move by a standby would wait for.
+// Warm opens what a process keeps for all its moves, and does ahead what its first move by a standby would wait for.
 func Warm() {
+	lastingThread()
+	_ = netns.OpenHome() // A move reports the failure.
 	if wantsStandby() == nil {
 		_, _ = standbyEngine() // A move reports the failure.
 	}

@@ -160,7 +160,7 @@ func readHead(path string, entry proto.Message) error {
 }
 
 // loadFormats has package proto build its tables for the images that a restore edits, which would take 2 ms of the freeze.
-func loadFormats() {
+var loadFormats = sync.OnceFunc(func() {
 	seen := map[protoreflect.FullName]bool{}
 	var load func(protoreflect.MessageDescriptor)
 	load = func(d protoreflect.MessageDescriptor) {
@@ -180,7 +180,7 @@ func loadFormats() {
 	} {
 		load(image.ProtoReflect().Descriptor())
 	}
-}
+})
 
 func readImage(path string, entry proto.Message) (magic []byte, err error) {
 	magic, others, err := readEntries(path, entry)

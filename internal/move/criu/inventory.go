@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 
 	"perch.example/perch/internal/linux/hidden"
 	"perch.example/perch/internal/linux/trace"
@@ -144,9 +145,9 @@ func (all inventory) impose(tree Tree, ids map[int]int) (err error) {
 func (f fact) String() string { return fmt.Sprintf("the %s of process %d", f.Trait, f.Thread) }
 
 // loadProbes builds what impose reads with, which would take tens of milliseconds of the freeze. That meets any failure too.
-func loadProbes() {
+var loadProbes = sync.OnceFunc(func() {
 	own := subject{descriptor{pid: os.Getpid()}, &hiddenView{tree: Tree{Root: os.Getpid()}}, nil}
 	if own.hidden().ProtectionKeys != 0 { // so the processor has them
 		_, _ = own.mappings()
 	}
-}
+})

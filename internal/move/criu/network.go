@@ -31,17 +31,19 @@ func (p *Pipeline) Network(t mover.Task) (Network, error) {
 			return err
 		}
 		p.network.Device = device.Attrs().Name
-		all, err := readSettings("all", "default", "lo", p.network.Device)
-		if err == nil {
-			p.settings, err = watchSettings(all)
-		}
+		p.settings, err = watchSettings("all", "default", "lo", p.network.Device)
 		if err != nil {
 			return fmt.Errorf("read the task's network settings: %w", err)
 		}
-		p.network.Settings, err = changedSettings(all, p.network.Device)
+		p.network.Settings, err = changedSettings(p.settings.values(), p.network.Device)
 		return err
 	})
 	return p.network, err
+}
+
+// ApplyNetwork gives an arriving task's namespace the settings that Network has read at the source.
+func (p *Pipeline) ApplyNetwork(t mover.Task, settings Settings) error {
+	return p.inNetwork(t, settings.Apply)
 }
 
 // checkSettings fails if that has changed since.

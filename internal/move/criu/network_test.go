@@ -79,7 +79,9 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 	inTask(t, carried.Device, func() {
 		must(0, Settings{"ipv4/tcp_max_syn_backlog": "99", "ipv4/tcp_max_tw_buckets": "99"}.Apply()) // as on a smaller machine
 		must(0, carried.Settings.Apply())
-		all := must(readSettings("all", "eth0"))
+		watch := must(watchSettings("all", "eth0"))
+		defer watch.close()
+		all := watch.values()
 		for name, want := range map[string]string{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"} {
 			if all[name] != want+"\n" {
 				t.Errorf("%s is %q, want %s", name, all[name], want)

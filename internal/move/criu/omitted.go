@@ -87,7 +87,7 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 	return o.Clocks.during(restore, images, source)
 }
 
-// complete gives a restored tree all but its services, and finds its sleepers. If there are datagrams, it runs in the task's network namespace.
+// complete gives a restored tree all but its services, and finds its sleepers. It runs in the task's network namespace.
 func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	ids, err := tree.ids(false)
 	if err != nil {

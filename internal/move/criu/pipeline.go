@@ -508,11 +508,7 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 	if err != nil {
 		return err
 	}
-	complete := func() error { return found.complete(*tree, lacking) }
-	if len(found.Queues) == 0 {
-		return complete()
-	}
-	return p.inNetwork(t, complete)
+	return p.inNetwork(t, func() error { return found.complete(*tree, lacking) })
 }
 
 // Resume implements mover.Mover.
@@ -583,6 +579,7 @@ func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	if err := p.workload.Discard(ctx, t); err != nil {
 		return err
 	}
+	p.settings.close()
 	p.closePages()
 	err := errors.Join(p.releaseLoopback(t), p.paths.undo(), os.RemoveAll(p.workload.notePath(resumeNoteName)))
 	err = errors.Join(err, os.RemoveAll(p.workload.notePath(refusalNoteName)))

@@ -13,11 +13,10 @@ import (
 
 // CRIU neither carries nor notices a thread's keys, or the limits that it has put on itself.
 
-// probe is kept for a supervisor's life, since building one takes tens of milliseconds.
+// probe is kept for the process's life, since building one takes tens of milliseconds. It serves every task.
 var probe struct {
 	sync.Mutex
 	*hidden.Probe
-	network uint64
 }
 
 // hiddenThreads returns the threads in a process's network namespace.
@@ -28,15 +27,15 @@ func hiddenThreads(pid int) (map[int]hidden.Thread, error) {
 	}
 	probe.Lock()
 	defer probe.Unlock()
-	if probe.network != namespace.Ino {
-		next, err := hidden.NewProbe(uint32(namespace.Ino))
+	if probe.Probe == nil {
+		first, err := hidden.NewProbe(0)
 		if err != nil {
 			return nil, fmt.Errorf("read threads' keys and sandboxes, which needs BPF and a kernel with BTF: %w", err)
 		}
-		if probe.Probe != nil {
-			_ = probe.Close()
-		}
-		probe.Probe, probe.network = next, namespace.Ino
+		probe.Probe = first
+	}
+	if err := probe.SetNetwork(uint32(namespace.Ino)); err != nil {
+		return nil, fmt.Errorf("turn the probe of threads to process %d: %w", pid, err)
 	}
 	return probe.Threads()
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
@@ -26,38 +27,144 @@ type Settings map[string]string
 // alwaysSent may begin otherwise at the target: the first two go by its memory, and Perch sets the others.
 var alwaysSent = []string{"ipv4/tcp_max_syn_backlog", "ipv4/tcp_max_tw_buckets", "mptcp/enabled", "ipv4/tcp_syn_linear_timeouts"}
 
-// readSettings reads those that can be set. Of the ones for each interface it reads only the directories in interfaces.
-func readSettings(interfaces ...string) (Settings, error) {
-	all, root := Settings{}, os.DirFS(settingsDir)
-	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		} else if entry.IsDir() {
-			if parent := path.Base(path.Dir(name)); (parent == "neigh" || parent == "conf") && !slices.Contains(interfaces, entry.Name()) {
-				return fs.SkipDir
-			}
-			return nil
-		}
-		info, err := entry.Info()
-		if err != nil || info.Mode()&0o600 != 0o600 || !travels(name) {
-			return err
-		}
-		value, _ := fs.ReadFile(root, name) // a secret that was never set cannot be read
-		all[name] = string(value)
-		return nil
-	})
-	return all, err
+// A settingsWatch keeps a namespace's settings open, so that a freeze can read them again in 1 ms, and not in 18.
+type settingsWatch []watchedSetting
+
+type watchedSetting struct {
+	name, value string
+	fd          int
 }
 
-var newSettings = sync.OnceValues(func() (all Settings, err error) {
-	err = spare.Thread(func() (err error) {
-		if err = os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)); err == nil {
-			all, err = readSettings("all", "default", "lo")
+// watchSettings opens and reads those of the calling thread's namespace that can be set. Of the ones for each interface it
+// takes only the directories in interfaces. The caller closes the watch, whatever the error.
+func watchSettings(interfaces ...string) (w settingsWatch, err error) {
+	root, err := os.Open(settingsDir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = root.Close() }()
+	err = w.addDir(root, ".", interfaces)
+	return w, err
+}
+
+func (w *settingsWatch) addDir(dir *os.File, dirName string, interfaces []string) error {
+	entries, err := dir.ReadDir(0)
+	if err != nil {
+		return err
+	}
+	byInterface := path.Base(dirName) == "neigh" || path.Base(dirName) == "conf"
+	for _, e := range entries {
+		name := path.Join(dirName, e.Name())
+		if e.IsDir() && byInterface && !slices.Contains(interfaces, e.Name()) || !travels(name) {
+			continue
+		}
+		fd, err := unix.Openat(int(dir.Fd()), e.Name(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if errors.Is(err, unix.EACCES) && !e.IsDir() { // it is an action, such as a flush
+			continue
+		}
+		if err != nil {
+			return &fs.PathError{Op: "open", Path: name, Err: err}
+		}
+		if e.IsDir() {
+			below := os.NewFile(uintptr(fd), name)
+			err = errors.Join(w.addDir(below, name, interfaces), below.Close())
+		} else {
+			err = w.add(name, fd)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add takes over the descriptor of a setting.
+func (w *settingsWatch) add(name string, fd int) error {
+	var file unix.Stat_t
+	if err := unix.Fstat(fd, &file); err != nil || file.Mode&0o600 != 0o600 {
+		return errors.Join(err, unix.Close(fd))
+	}
+	*w = append(*w, watchedSetting{name, readSetting(name, fd, 128), fd})
+	return nil
+}
+
+// readSetting returns nothing for one that cannot be read, as a secret that was never set. size is a guess at its length.
+func readSetting(name string, fd, size int) string {
+	awaitNetworkLock(name)
+	for ; ; size *= 8 {
+		text := make([]byte, size)
+		if n, _ := unix.Pread(fd, text, 0); n < size {
+			return string(text[:max(n, 0)])
+		}
+	}
+}
+
+// awaitNetworkLock comes before a read of a setting. Linux takes its one lock on all networks for two of them, and spins
+// until it has that, which took 150 ms of a core for each move in a drain. A question about a link sleeps instead.
+func awaitNetworkLock(name string) {
+	if base := path.Base(name); base == "addr_gen_mode" || base == "stable_secret" {
+		_, _ = netlink.LinkByIndex(loopbackIndex)
+	}
+}
+
+func (w settingsWatch) values() Settings {
+	all := make(Settings, len(w))
+	for _, s := range w {
+		all[s.name] = s.value
+	}
+	return all
+}
+
+// changed runs in the watch's namespace.
+func (w settingsWatch) changed() bool {
+	return slices.ContainsFunc(w, func(s watchedSetting) bool { return readSetting(s.name, s.fd, len(s.value)+1) != s.value })
+}
+
+func (w *settingsWatch) close() {
+	for _, s := range *w {
+		_ = unix.Close(s.fd)
+	}
+	*w = nil
+}
+
+// lastUsual has the settings of a new namespace, since making one takes 20 ms.
+var lastUsual struct {
+	sync.Mutex
+	settings Settings
+	// lacked has the names for which they were read again in vain.
+	lacked map[string]bool
+}
+
+// usualSettings returns those of a new namespace. It reads them again if they lack some names, which a module may have added.
+func usualSettings(names []string) (Settings, error) {
+	lastUsual.Lock()
+	defer lastUsual.Unlock()
+	isNew := func(name string) bool {
+		_, known := lastUsual.settings[name]
+		return !known && !lastUsual.lacked[name]
+	}
+	if !slices.ContainsFunc(names, isNew) {
+		return lastUsual.settings, nil
+	}
+	err := spare.Thread(func() error {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return os.NewSyscallError("unshare", err)
+		}
+		w, err := watchSettings("all", "default", "lo")
+		defer w.close()
+		if err == nil {
+			lastUsual.settings, lastUsual.lacked = w.values(), map[string]bool{}
 		}
 		return err
 	})
-	return all, err
-})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		lastUsual.lacked[name] = isNew(name)
+	}
+	return lastUsual.settings, nil
+}
 
 // travels reports whether a setting is carried.
 func travels(name string) bool {
@@ -73,16 +180,26 @@ func travels(name string) bool {
 }
 
 func changedSettings(all Settings, device string) (Settings, error) {
-	usual, err := newSettings()
+	on := func(name, other string) string {
+		return strings.Replace(name, "/conf/"+device+"/", "/conf/"+other+"/", 1)
+	}
+	usualName := func(name string) string {
+		return strings.Replace(on(name, "default"), "/neigh/"+device+"/", "/neigh/lo/", 1)
+	}
+	var names []string
+	for name := range all {
+		names = append(names, usualName(name))
+	}
+	usual, err := usualSettings(names)
 	if err != nil {
 		return nil, fmt.Errorf("read the usual network settings: %w", err)
 	}
 	changed := Settings{}
 	for name, value := range all {
-		on := func(other string) string { return strings.Replace(name, "/conf/"+device+"/", "/conf/"+other+"/", 1) }
-		was, known := usual[strings.Replace(on("default"), "/neigh/"+device+"/", "/neigh/lo/", 1)]
+		was, known := usual[usualName(name)]
 		// A device's setting may have to be put back after "all" or "default" has changed it.
-		overrides := on("all") != name && (all[on("all")] != usual[on("all")] || all[on("default")] != was)
+		forAll := on(name, "all")
+		overrides := forAll != name && (all[forAll] != usual[forAll] || all[on(name, "default")] != was)
 		if known && (value != was || overrides || slices.Contains(alwaysSent, name)) {
 			changed[name] = value
 		}
@@ -104,6 +221,7 @@ func (s Settings) applyEach() (failed error) {
 			return fmt.Errorf("the source sent %.100q, which is no network setting", name)
 		}
 		file := path.Join(settingsDir, name)
+		awaitNetworkLock(name)
 		value, err := os.ReadFile(file)
 		if errors.Is(err, fs.ErrNotExist) && slices.Contains(alwaysSent, name) { // as in a kernel without Multipath TCP
 			continue
@@ -123,39 +241,4 @@ func raisesMTU(name, from, to string) bool {
 	limit, _ := strconv.Atoi(strings.TrimSpace(from))
 	wanted, _ := strconv.Atoi(strings.TrimSpace(to))
 	return path.Base(name) == "mtu" && !slices.Contains([]string{"all", "default"}, path.Base(path.Dir(name))) && wanted > limit
-}
-
-// A settingsWatch keeps a namespace's settings open, so that a freeze can read them again in 1 ms, and not in 18.
-type settingsWatch map[*os.File]string
-
-// watchSettings opens some that were just read in the calling thread's namespace.
-func watchSettings(all Settings) (settingsWatch, error) {
-	w := settingsWatch{}
-	for name, value := range all {
-		fd, err := unix.Open(path.Join(settingsDir, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return w, &fs.PathError{Op: "open", Path: name, Err: err}
-		}
-		w[os.NewFile(uintptr(fd), name)] = value
-	}
-	return w, nil
-}
-
-// changed runs in that namespace.
-func (w settingsWatch) changed() bool {
-	var buffer []byte
-	for file, value := range w {
-		buffer = slices.Grow(buffer[:0], len(value)+1)[:len(value)+1]
-		if n, _ := unix.Pread(int(file.Fd()), buffer, 0); string(buffer[:max(n, 0)]) != value {
-			return true
-		}
-	}
-	return false
-}
-
-func (w settingsWatch) close() {
-	for file := range w {
-		_ = file.Close()
-	}
-	clear(w)
 }

@@ -64,6 +64,12 @@ var home, nursery, procfs lasting
 // synBacklog is the machine's default, which would otherwise shrink with the table. It is set as the nursery is made.
 var synBacklog []byte
 
+// OpenHome opens this process's own namespace for good, which the first visit to another otherwise does.
+func OpenHome() error {
+	_, err := homeNamespace()
+	return err
+}
+
 func homeNamespace() (*os.File, error) { return home.get(openOwn) }
 
 func openOwn() (*os.File, error) { return openNamespace(threadNamespace) }

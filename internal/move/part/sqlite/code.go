@@ -72,16 +72,31 @@ func codeAmong(pid int, areas []*procfs.ProcMap) (c Code, _ error) {
 
 type build struct{ exists, recent bool }
 
-// builds has that of each file, so that the freeze need not read it again.
+// builds has that of each file by its version, so that neither the freeze nor the next container need read it again.
 var builds sync.Map
+
+type version struct {
+	device, inode uint64
+	size, changed int64
+}
+
+// versionOf leaves out the device, which each overlay of one image has its own of, if the time of change is exact enough to
+// tell the file from any other.
+func versionOf(file unix.Stat_t) version {
+	v := version{inode: file.Ino, size: file.Size, changed: file.Ctim.Nano()}
+	if file.Ctim.Nsec == 0 {
+		v.device = file.Dev
+	}
+	return v
+}
 
 func readBuild(path string) (b build, _ error) {
 	var file unix.Stat_t
 	if err := unix.Stat(path, &file); err != nil || file.Size == 0 {
 		return b, os.NewSyscallError("stat", err)
 	}
-	version := [3]uint64{file.Dev, file.Ino, uint64(file.Ctim.Nano())}
-	if b, known := builds.Load(version); known {
+	key := versionOf(file)
+	if b, known := builds.Load(key); known {
 		return b.(build), nil
 	}
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
@@ -99,6 +114,6 @@ func readBuild(path string) (b build, _ error) {
 		b.exists = b.exists || bytes.Contains(piece[:n], []byte(anyMessage))
 		b.recent = b.recent || bytes.Contains(piece[:n], []byte(recentMessage))
 	}
-	builds.Store(version, b)
+	builds.Store(key, b)
 	return b, nil
 }

@@ -1,0 +1,100 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/wait"
+)
+
+// A mover that hangs may keep its task frozen, whereas the next one can take over from a mover that has died at any step.
+// So one that hangs is killed.
+
+const (
+	// pingInterval is the time between two questions to a mover that has a step.
+	pingInterval = time.Second
+	// maxSilence is how many intervals it may take to answer. They are counted, so that a pause of the whole machine is one.
+	maxSilence = 8
+)
+
+// watched runs a step, and kills the mover at a socket if that stops running, or ignores the step's cancellation.
+func watched(socket string, step func() error) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for wait.For(ctx, pingInterval) {
+			if isSilent(ctx, socket) {
+				killMover(socket)
+			}
+		}
+	}()
+	err := step()
+	if isOverdue(err) {
+		killMover(socket)
+	}
+	return err
+}
+
+// isOverdue reports whether a step has failed because its mover did not answer, long after it was cancelled.
+func isOverdue(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
+
+// isSilent makes a call without a request, which a mover that runs ends at once.
+func isSilent(ctx context.Context, socket string) bool {
+	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: socket})
+	if err != nil { // which the step meets too
+		return false
+	}
+	defer func() { _ = conn.Close() }()
+	_ = conn.CloseWrite() // It fails if the mover has gone, and then so does the read.
+	for range maxSilence {
+		_ = conn.SetReadDeadline(time.Now().Add(pingInterval))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// killMover leaves anything else that listens at a socket alone, since a supervisor of 0.6 would take its program along.
+func killMover(socket string) {
+	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: socket})
+	if err != nil {
+		return
+	}
+	defer func() { _ = conn.Close() }()
+	peer, err := peerOf(conn)
+	if err != nil {
+		return
+	}
+	process, err := os.FindProcess(int(peer.Pid))
+	if err != nil {
+		return
+	}
+	defer func() { _ = process.Release() }()
+	if isMover(process.Pid) {
+		_ = process.Kill() // It may have just ended.
+		_ = conn.SetReadDeadline(time.Now().Add(pingInterval))
+		_, _ = conn.Read(make([]byte, 1)) // which ends as its socket closes, so that the next step finds it dead
+	}
+}
+
+func isMover(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	args, _ := process.CmdLine() // or it has ended
+	return len(args) == 3 && slices.Equal(args[1:], []string{Command, moverCommand})
+}
+
+// claimListener makes this process the one that a socket's callers find as their peer, in the place of its maker.
+func claimListener(listener *os.File) error {
+	return os.NewSyscallError("listen", unix.Listen(int(listener.Fd()), unix.SOMAXCONN))
+}
