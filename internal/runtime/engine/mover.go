@@ -364,11 +364,24 @@ func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 // Discard implements mover.Mover. The note changes before the containers end, since their runtime may then restart them.
 func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	n, err := m.notes.Get(t.Token)
-	if n != nil && n.Moving() {
-		err = m.endMove(ctx, n, stageAfter(n.Stage, t))
-		defer m.poke()
+	if n == nil || !n.Moving() {
+		return errors.Join(err, m.Inner.Discard(ctx, t))
 	}
-	return errors.Join(err, m.Inner.Discard(ctx, t))
+	defer m.poke()
+	wasArriving := n.Stage == transit.Arriving
+	err = m.endMove(ctx, n, stageAfter(n.Stage, t))
+	err = errors.Join(err, m.Inner.Discard(ctx, t))
+	if err == nil && wasArriving && n.Stage == transit.Gone {
+		m.removeSoon(ctx, n)
+	}
+	return err
+}
+
+// removeSoon clears away an arrival that has aborted, before the move's next try can take its namespace for another's. It
+// leaves a slow runtime, and any failure, to the sweep.
+func (m *Mover) removeSoon(ctx context.Context, n *transit.Note) {
+	const timeout = 5 * time.Second // well within what the agent gives a Discard
+	_ = m.inTurn(ctx, n.Task, timeout, func(ctx context.Context, turn *turn) error { return m.advanceNoted(ctx, turn, n.Token) })
 }
 
 // endMove notes a move's outcome. That lets go any client that waits to delete a container which the move has stopped.
