@@ -184,7 +184,7 @@ func (m *member) restore(images Images) error {
 	err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
 		images.notice(n.GetScript())
 		if unheard == nil {
-			unheard = a.follow(n)
+			unheard = a.follow(n, images)
 		}
 		return unheard
 	})
@@ -196,9 +196,6 @@ func (m *member) restore(images Images) error {
 		return cmp.Or(failure, unheard)
 	}
 	if err := cmp.Or(err, failure); err != nil {
-		return err
-	}
-	if err := restoreMountFlags(int(a.root), images); err != nil {
 		return err
 	}
 	return a.imposeQuota()
@@ -213,7 +210,7 @@ func (m *member) checkLayout() error {
 }
 
 // follow tells runc what it needs to know of a notice.
-func (a *arrival) follow(n *rpc.CriuNotify) error {
+func (a *arrival) follow(n *rpc.CriuNotify, images Images) error {
 	switch n.GetScript() {
 	case "setup-namespaces": // for the container's hooks
 		if a.root = n.GetPid(); a.privateCgroups {
@@ -225,6 +222,9 @@ func (a *arrival) follow(n *rpc.CriuNotify) error {
 	case "post-setup-namespaces":
 		return a.succeed(a.root)
 	case resumingNotice:
+		if err := restoreMountFlags(int(a.root), images); err != nil {
+			return err
+		}
 		return stopParentsFirst(int(a.root))
 	}
 	return nil
