@@ -3,6 +3,8 @@ package kernelstate
 import (
 	"cmp"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 var signalTable = table{
@@ -12,6 +14,7 @@ var signalTable = table{
 		derived("group", "pids", "The process knows its group by number.", pidAt("pids", 2)),
 		derived("session", "", "The process knows its session by number.", pidAt("pids", 3)),
 		derived("timers", "posix_timers ignored_posix_timers", "Each POSIX timer is compared. The second list has some of them again.", posixTimers),
+		derived("real_timer.is_queued", "real_timer", "It may fire in either copy at any moment, so it counts as set until its signal is taken.", alarmIsDue),
 		presence("it[].expires", "It says whether ITIMER_PROF or ITIMER_VIRTUAL is set. Its value counts from the process's start."),
 		carried("cputimer posix_cputimers", "They have the deadlines of timers of processor time, which starts again on a new host."),
 		ignored("live nr_threads quick_threads thread_head", "They follow from the threads, each of which has an entry."),
@@ -22,6 +25,17 @@ var signalTable = table{
 		ignored("utime stime cutime cstime gtime cgtime prev_cputime nvcsw nivcsw cnvcsw cnivcsw min_flt maj_flt cmin_flt cmaj_flt "+
 			"inblock oublock cinblock coublock maxrss cmaxrss ioac sum_sched_runtime pacct stats", statistics),
 	},
+}
+
+func alarmIsDue(s scope) link {
+	isSet, isNew := s.optional("real_timer.is_queued")
+	if !isNew {
+		isSet = s.member("real_timer.state")
+	}
+	pending := s.member("shared_pending.signal")
+	return link{stream: liveStream, number: func(_ *walker, o object) uint64 {
+		return min(isSet.in(o.raw), 1) | pending.in(o.raw)>>(unix.SIGALRM-1)&1
+	}}
 }
 
 func posixTimers(s scope) link {

@@ -115,6 +115,12 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"divided-area", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},
+		{"quick-alarm", root},
+		{"slow-alarm", root},
+		{"signal-file", root},
+		{"socket-pairs", root},
+		{"kernels-files", root},
+		{"advised-file", root},
 		{"huge-pages", root},
 	} {
 		t.Run(row.kind, func(t *testing.T) {

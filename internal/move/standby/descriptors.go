@@ -15,6 +15,7 @@ type fileRecord struct {
 	FD      uint64 `kernel:"(descriptor)"`
 	Address uint64 `kernel:"(address)"`
 	Flags   uint64 `kernel:"f_flags"`
+	Use     uint64 `kernel:"f_mode"`
 	Offset  uint64 `kernel:"f_pos"`
 	Inode   uint64 `kernel:"f_inode"`
 	Mode    uint64 `kernel:"f_inode.i_mode"`
@@ -30,6 +31,7 @@ type fileRecord struct {
 
 	EventFlags uint64 `kernel:"private_data>eventfd_ctx:flags"`
 	TimerClock uint64 `kernel:"private_data>timerfd_ctx:clockid"`
+	SignalMask uint64 `kernel:"private_data>signalfd_ctx:sigmask"`
 	Pipe       pipeRecord
 	Socket     socketRecord
 }
@@ -71,7 +73,8 @@ var fileTypes = []struct {
 	{"epoll", claimsEpoll, func() openFile { return new(epollSet) }},
 	{"port", claimsPort, func() openFile { return new(tcpPort) }},
 	{"connection", claimsConnection, func() openFile { return new(connection) }},
-	{"orphaned unix", claimsOrphanedSocket, func() openFile { return new(orphanedSocket) }},
+	{"socket pair", claimsPairEnd, func() openFile { return new(pairEnd) }},
+	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
 }
 
 func init() {

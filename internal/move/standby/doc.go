@@ -10,9 +10,9 @@
 //     the same program, empties that before its first instruction, and gives it a stub that makes listed system calls.
 //  3. The caller makes rounds, and throttles a process that writes faster than its link. In a round each kind of state
 //     in kinds.go sends its part, and the same kind applies it to the standby.
-//  4. [Source.Freeze] stops the threads as their tracer, and makes the last round, which adds descriptors, signals and
-//     registers. The target reads the standby back and compares, and then compares all that the two kernels hold of the
-//     two processes (witness.go). Receive then returns.
+//  4. [Source.Freeze] stops the threads as their tracer, and makes the last round, which has only what has changed and
+//     what could not be made ahead. The target then compares all that the two kernels hold of the two processes
+//     (witness.go), and Receive returns.
 //  5. [Standby.Release] is the point of no return, and [Source.Kill] ends the old copy. Until then [Source.Close] and
 //     [Standby.Discard] abort. So does the death of either mover: the source runs on, and the standby is killed.
 //

@@ -20,6 +20,8 @@ type pathFile struct {
 	Size    int64
 	Regular bool
 	Locks   []fileLock
+	// Advice is what posix_fadvise has left.
+	Advice []int
 }
 
 // A fileLock is of a class that /proc names. It has no length if it reaches the file's end.
@@ -39,9 +41,14 @@ func claimsPath(r *fileRecord) bool {
 	case unix.S_IFDIR: // An offset in a directory means nothing on another disk.
 		return r.Offset == 0 && storesFiles(r.Magic)
 	case unix.S_IFREG:
-		return storesFiles(r.Magic)
+		return storesFiles(r.Magic) || showsKernel(r.Magic) && r.Flags&unix.O_ACCMODE == unix.O_RDONLY
 	}
 	return false
+}
+
+// showsKernel is for files that the target's kernel fills in by itself, as Go keeps that of its cgroup's quota open.
+func showsKernel(magic uint64) bool {
+	return magic == unix.PROC_SUPER_MAGIC || magic == unix.CGROUP_SUPER_MAGIC || magic == unix.CGROUP2_SUPER_MAGIC || magic == unix.SYSFS_MAGIC
 }
 
 func storesFiles(magic uint64) bool {
@@ -63,6 +70,12 @@ func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
 		return err
 	}
 	f.Offset, f.Size, f.Regular = r.Offset, info.Size(), info.Mode().IsRegular()
+	const advised = 1<<12 | 1<<23 // These are FMODE_RANDOM and FMODE_NOREUSE.
+	if r.Use&advised != 0 {
+		if f.Advice, err = s.engine.probe.ThreadAt(0).FileAt(r.Address).Advice(); err != nil {
+			return err
+		}
+	}
 	if r.Locks == 0 {
 		return nil
 	}
@@ -118,6 +131,9 @@ func (f *pathFile) fill(t *Standby, d *descriptor) error {
 	}
 	if f.Regular && f.Offset != 0 {
 		t.stub.expect(int(f.Offset), unix.SYS_LSEEK, fd, f.Offset, unix.SEEK_SET)
+	}
+	for _, advice := range f.Advice {
+		t.stub.add(unix.SYS_FADVISE64, fd, 0, 0, uint64(advice))
 	}
 	for _, lock := range f.Locks {
 		whole, part := uint64(unix.LOCK_SH), unix.Flock_t{Type: unix.F_RDLCK, Start: lock.Start, Len: lock.Length}

@@ -41,7 +41,8 @@ func newKinds() []namedKind {
 		{"limits", new(limitKind)}, // They follow descriptors, which may lie above a limit that was lowered.
 		{"first thread", new(leaderKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
-		{"registers", new(registerKind)},     // This takes the stub away, so no later kind can make calls.
+		{"alarms", new(alarmKind)},
+		{"registers", new(registerKind)}, // This takes the stub away, so no later kind can make calls.
 		{"clocks", new(clockKind)},
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.
 	}

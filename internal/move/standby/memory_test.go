@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"strings"
@@ -53,5 +54,15 @@ func TestAReadThatCouldPinPagesIsRefused(t *testing.T) {
 	k.expectKept()
 	if _, err := source.Round(); err == nil || !strings.Contains(err.Error(), "O_DIRECT") {
 		t.Errorf("the round gave %v", err)
+	}
+}
+
+func TestAStandbyThatIsGivenUpLeavesASharedFileAsItWas(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "contained"), "robust-mutex")
+	k.expectKept()
+	k.abort = true
+	k.mustMove()
+	if !bytes.Equal(must(os.ReadFile(c.volume+"/mutex")), must(os.ReadFile(c.oldVolume+"/mutex"))) {
+		t.Error("its mutex has been marked as abandoned")
 	}
 }

@@ -58,11 +58,11 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{"landlock", "-1", "Landlock"},
 		{"mdwe", "1", "of its memory"},
 		{"mseal", "-1", "has the flags"},
-		{"cpu-timer", "900", "ProcessorTimers"},
-		{"socketpair", "1", "is socket:"},
+		{kind: "cpu-timer", shows: "900"},
+		{kind: "socketpair", shows: "1"},
 		{"seccomp", "0", "Seccomp"},
 		{"posix-timer", "0", "POSIX timer"},
-		{"alarm", "0", "RealTimer"},
+		{kind: "alarm", shows: "0"},
 		{"inotify", "0", "inotify"},
 		{"child", "0", "has a child"},
 		{"shared-memory", "0", "no path leads to /dev/zero"},
@@ -149,7 +149,7 @@ func TestTheWitnessFindsWhatNoKindLists(t *testing.T) {
 		{"subreaper", "process.signal.is_child_subreaper", true},
 		{"own-host-name", "thread[1].nsproxy.uts_ns", true},
 		{"semaphore-undo", "thread[1].semaphore_undo", true},
-		{"random-advice", "fd[4].f_mode", false},
+		{"owners-signal", "fd[4].f_owner", false},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k := start(t, program, row.kind)

@@ -21,6 +21,7 @@ type processRecord struct {
 	MemoryFlags    uint64 `kernel:"mm.flags"`
 	Dumpable       uint64 `kernel:"exec_state.dumpable|mm.flags"`
 	SignalFlags    uint64 `kernel:"signal.flags"`
+	Alarms         alarmRecord
 	Pending        uint64 `kernel:"signal.shared_pending.signal"`
 	OOMScore       uint64 `kernel:"signal.oom_score_adj"`
 	Membarrier     uint64 `kernel:"mm.membarrier_state|"`
@@ -34,15 +35,12 @@ type processRecord struct {
 
 // processFixed is what no kind carries, so the standby must have the same from its start.
 type processFixed struct {
-	RealTimer       uint64    `kernel:"signal.real_timer.is_queued|signal.real_timer.state"`
-	RealInterval    uint64    `kernel:"signal.it_real_incr"`
-	ProcessorTimers [4]uint64 `kernel:"signal.it"`
-	Terminal        uint64    `kernel:"signal.tty"`
-	PinnedPages     uint64    `kernel:"mm.pinned_vm"`
-	AIO             uint64    `kernel:"mm.ioctx_table|"`
-	FutureAreaFlags uint64    `kernel:"mm.def_flags"`
-	ExecuteOnlyKey  uint64    `kernel:"mm.context.execute_only_pkey|"`
-	Segments        uint64    `kernel:"mm.context.ldt|"`
+	Terminal        uint64 `kernel:"signal.tty"`
+	PinnedPages     uint64 `kernel:"mm.pinned_vm"`
+	AIO             uint64 `kernel:"mm.ioctx_table|"`
+	FutureAreaFlags uint64 `kernel:"mm.def_flags"`
+	ExecuteOnlyKey  uint64 `kernel:"mm.context.execute_only_pkey|"`
+	Segments        uint64 `kernel:"mm.context.ldt|"`
 }
 
 // A memoryLayout is in the order of struct prctl_mm_map.

@@ -182,6 +182,7 @@ func (t *Standby) kill() error {
 	for fd := range t.connections {
 		_ = t.silence(fd) // If this fails, the standby has already gone.
 	}
+	forgetRobustLists(t)
 	if err := unix.Kill(t.pid, unix.SIGKILL); err != nil {
 		return os.NewSyscallError("kill", err)
 	}

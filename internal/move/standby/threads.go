@@ -371,6 +371,17 @@ func (settings *threadSettings) apply(s *stub, from *threadSettings) {
 	}
 }
 
+// forgetRobustLists empties those of a standby that is to be killed. The kernel would mark each mutex in them as abandoned,
+// even in a shared file, though the source still holds it.
+func forgetRobustLists(t *Standby) {
+	for _, th := range t.threads {
+		if head := th.Settings.RobustList; head != 0 && t.frozen {
+			empty := [3]uint64{head}
+			_ = writePages(t, bytesOf(&empty), head) // If it has no such memory, it has no list.
+		}
+	}
+}
+
 // leaderKind ends the founder, and gives the first thread its settings. That waits for the freeze, since the other threads
 // may inherit from it.
 type leaderKind struct{}

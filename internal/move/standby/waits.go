@@ -23,6 +23,9 @@ const (
 	underWay             = ^uint64(unix.ENOSYS - 1)
 )
 
+// forever bounds a deadline that the kernel has clamped, so that a clock's offset can be added.
+const forever = 1 << 62
+
 // A restartBlock is the kernel's note of a timed wait. Its members overlap, and the function says which count.
 type restartBlock struct {
 	Function        uint64 `kernel:"restart_block.fn"`
@@ -66,7 +69,6 @@ func (e *Engine) describeWait(regs *unix.PtraceRegs, block *restartBlock, offset
 		return deadline{}, refuse("a thread is in a timed wait of an unknown kind")
 	}
 	offset, err := offsets()
-	const forever = 1 << 62 // The kernel clamps a huge timeout, to which the offset must not add.
 	return deadline{min(end, forever) + offset.of(clock), clock}, err
 }
 

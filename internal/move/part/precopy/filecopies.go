@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // fileCopies follows the pages that a process has written in files' private areas, whose protection cannot be trusted.
@@ -82,30 +83,24 @@ func findMark(own, files []byte) copyMark {
 	return copyMark{uint64(offset), binary.NativeEndian.Uint64(own[offset:])}
 }
 
-// stillMarked returns those of a frozen process's pages that have their marks. One call of process_vm_readv could read
-// many, but it would leave the memory marked as pinned, and checkNoOutsider could then fail any later move.
+// stillMarked returns those of a frozen process's pages that have their marks.
 func (c *fileCopies) stillMarked(t *tracker, pages set) (marked set) {
-	type piece struct {
-		Span
-		marked set
-	}
-	var pieces []piece
+	var addresses []uint64
 	for _, s := range pages {
-		for part := range s.cut(huge / 2) {
-			pieces = append(pieces, piece{Span: part})
-		}
-	}
-	inParallel(pieces, func(p *piece) {
-		var word [wordSize]byte
-		for at := p.Start; at < p.End; at += page {
-			m, has := c.marks[at]
-			if has && t.read(Span{Start: at + m.offset}, word[:]) && binary.NativeEndian.Uint64(word[:]) == m.word {
-				p.marked.add(Span{at, at + page})
+		for at := s.Start; at < s.End; at += page {
+			if m, has := c.marks[at]; has {
+				addresses = append(addresses, at+m.offset)
 			}
 		}
-	})
-	for _, p := range pieces {
-		marked.add(p.marked...)
+	}
+	for some := range slices.Chunk(addresses, wordsAtOnce) {
+		words := slices.Clone(some)
+		unread := t.readWords(words)
+		for i, address := range some {
+			if at := address &^ (page - 1); unread>>i&1 == 0 && words[i] == c.marks[at].word {
+				marked.add(Span{at, at + page})
+			}
+		}
 	}
 	return marked
 }

@@ -40,6 +40,7 @@ func FollowWrites(pid int) (*Writes, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, _ = loadWordReader() // That takes too long for a freeze, which can do without it.
 	t, err := openTracker(Process{PID: pid}, 0)
 	if err != nil {
 		return nil, err

@@ -21,9 +21,11 @@
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -351,6 +353,72 @@ static void tiles(void) {
 	}
 }
 
+static volatile long ticks;
+static void count_tick(int signal) { ticks++; }
+
+// The timer is so quick that it fires in every freeze, and must go on afterwards.
+static void quick_alarm(void) {
+	CHECK(!sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_tick, .sa_flags = SA_RESTART}, 0));
+	CHECK(!setitimer(ITIMER_REAL, &(struct itimerval){{0, 1500}, {0, 1500}}, 0));
+	FOR_EACH_QUESTION for (long before = ticks; ticks < before + 2;) pause();
+}
+
+static void slow_alarm(void) {
+	struct itimerval left;
+	long earliest = now() + 1000 * 1000000000L;
+	alarm(1000);
+	FOR_EACH_QUESTION {
+		CHECK(!getitimer(ITIMER_REAL, &left));
+		long end = now() + left.it_value.tv_sec * 1000000000 + (left.it_value.tv_usec + 1) * 1000;
+		CHECK(end >= earliest && left.it_value.tv_sec < 1000);
+	}
+}
+
+static void signal_file(void) {
+	struct signalfd_siginfo info;
+	sigset_t set = only(SIGUSR2);
+	int fd = signalfd(-1, &set, SFD_NONBLOCK);
+	CHECK(!sigprocmask(SIG_BLOCK, &set, 0));
+	for (;;) {
+		CHECK(!sigqueue(getpid(), SIGUSR2, (union sigval){count}));
+		await_question();
+		CHECK(read(fd, &info, sizeof info) == sizeof info && info.ssi_signo == SIGUSR2 && info.ssi_int == count - 1);
+	}
+}
+
+static void socket_pairs(void) {
+	int stream[2], datagrams[2], shut[2];
+	char text[16];
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, stream) && !socketpair(AF_UNIX, SOCK_DGRAM, 0, datagrams));
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, shut) && write(shut[0], "end", 3) == 3 && !shutdown(shut[0], SHUT_WR));
+	for (;;) {
+		CHECK(write(stream[0], "a", 1) == 1 && write(stream[0], "bcd", 3) == 3 && write(stream[1], "e", 1) == 1 && write(datagrams[1], "fg", 2) == 2);
+		await_question();
+		CHECK(read(stream[1], text, 16) == 4 && read(stream[0], text + 4, 12) == 1 && read(datagrams[0], text + 5, 11) == 2 && !memcmp(text, "abcdefg", 7));
+		CHECK(read(stream[1], text, 1) < 0 && recv(shut[1], text, 16, MSG_PEEK) == 3 && send(shut[0], "x", 1, MSG_NOSIGNAL) < 0);
+	}
+}
+
+static void kernels_files(void) {
+	char text[4096];
+	int uptime = open("/proc/uptime", O_RDONLY), online = open("/sys/devices/system/cpu/online", O_RDONLY);
+	FOR_EACH_QUESTION CHECK(pread(uptime, text, sizeof text, 0) > 0 && pread(online, text, sizeof text, 0) > 0);
+}
+
+// The comparison of all kernel state would refuse a standby that lacked the advice.
+static void advised_file(void) {
+	CHECK(!posix_fadvise(new_file("/mnt/data", page), 0, 0, POSIX_FADV_RANDOM));
+	FOR_EACH_QUESTION {}
+}
+
+static void robust_mutex(void) {
+	pthread_mutex_t *mutex = mmap(0, page, RW, MAP_SHARED, new_file("/mnt/mutex", page), 0);
+	pthread_mutexattr_t kind;
+	CHECK(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST));
+	CHECK(!pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) && !pthread_mutex_init(mutex, &kind) && !pthread_mutex_lock(mutex));
+	FOR_EACH_QUESTION {}
+}
+
 static long anonymous_kibibytes(const char *key) {
 	char text[4096] = {0};
 	int fd = open("/proc/self/smaps_rollup", O_RDONLY);
@@ -418,6 +486,13 @@ int main(int argc, char **argv) {
 	KIND(clock_reader);
 	KIND(sleeping_threads);
 	KIND(tiles);
+	KIND(quick_alarm);
+	KIND(slow_alarm);
+	KIND(signal_file);
+	KIND(socket_pairs);
+	KIND(kernels_files);
+	KIND(advised_file);
+	KIND(robust_mutex);
 	KIND(huge_pages);
 	if (!strcmp(argv[1], "busy_heap")) busy_heap(atol(argv[2]));
 	if (!strcmp(argv[1], "idle_threads")) idle_threads(atol(argv[2]));

@@ -101,7 +101,7 @@ static void set_up(void) {
 	if IS("subreaper") MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1));
 	if IS("own-host-name") MUST(!unshare(CLONE_NEWUTS));
 	if IS("semaphore-undo") MUST((fd = semget(IPC_PRIVATE, 1, 0600)) >= 0 && !semop(fd, &(struct sembuf){0, 1, SEM_UNDO}, 1));
-	if IS("random-advice") MUST(!posix_fadvise(open("/bin/sh", O_RDONLY), 0, 0, POSIX_FADV_RANDOM));
+	if IS("owners-signal") MUST(!fcntl(open("/bin/sh", O_RDONLY), F_SETSIG, SIGUSR1));
 	if IS("inotify") MUST(inotify_init() >= 0);
 	if IS("child") if (!fork()) pause();
 	if IS("shared-memory") MUST(mmap(0, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
