@@ -26,17 +26,17 @@ const pageChunk = 256 << 10
 
 func (k *pageKind) send(s *Source) error {
 	changes, err := s.writes.Scan(s.private, s.emptied, s.frozen)
-	if untracked, ok := errors.AsType[precopy.Untracked](err); ok {
-		return refuse("%v", untracked)
-	}
 	if err != nil {
-		return err
+		return refuseUntracked(err)
 	}
 	if err := s.put(pageLists{bytesOfAll(changes.Drop), bytesOfAll(changes.Send), bytesOfAll(changes.Huge), changes.Copied}); err != nil {
 		return err
 	}
 	s.pageBytes = 0
 	err = k.eachChunk(changes.Send, func(spans []precopy.Span, room []byte) error {
+		if err := s.writes.ProtectAgain(spans[len(spans)-1].End); err != nil {
+			return refuseUntracked(err)
+		}
 		// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
 		if !s.writes.Read(spans, room) && s.frozen {
 			return refuse("some of those from %#x on cannot be read", spans[0].Start)
@@ -49,6 +49,14 @@ func (k *pageKind) send(s *Source) error {
 		return err
 	}
 	return s.stream.Flush()
+}
+
+// refuseUntracked passes any other error on.
+func refuseUntracked(err error) error {
+	if untracked, ok := errors.AsType[precopy.Untracked](err); ok {
+		return refuse("%v", untracked)
+	}
+	return err
 }
 
 func (k *pageKind) receive(t *Standby) error {

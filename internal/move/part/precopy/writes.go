@@ -3,6 +3,7 @@ package precopy
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"perch.example/perch/internal/move/priority"
@@ -16,6 +17,8 @@ type Writes struct {
 	// held has the pages that the copy has been given, and stale those of them that could not be read.
 	held, stale set
 	copies      fileCopies
+	// long has the long runs of anonymous pages that this round has yet to protect again.
+	long set
 }
 
 // A Private is an area whose written pages belong to its process.
@@ -110,6 +113,10 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 			changes.Huge = append(changes.Huge, blocks)
 		}
 	}
+	w.long = nil
+	if !frozen {
+		w.long = slices.DeleteFunc(set(changes.Send).within(anonymous), func(s Span) bool { return s.Size() < huge })
+	}
 	w.held, w.stale = data, nil
 	return changes, nil
 }
@@ -133,6 +140,10 @@ func (w *Writes) check(found *findings, frozen bool) error {
 	if frozen {
 		return nil
 	}
+	return w.checkNoPins()
+}
+
+func (w *Writes) checkNoPins() error {
 	if err := w.kernel.checkNoPins(w.tracker.PID); err != nil {
 		return Untracked(err.Error())
 	}
@@ -140,6 +151,24 @@ func (w *Writes) check(found *findings, frozen bool) error {
 		return Untracked("cannot be followed: " + err.Error())
 	}
 	return nil
+}
+
+// ProtectAgain comes before each Read, and takes the end of what that will read. A long round's pages are read long after
+// their scan, and the writes in between need not be sent a second time.
+func (w *Writes) ProtectAgain(upTo uint64) error {
+	const groupSize = 32 << 20
+	if len(w.long) == 0 || w.long[0].Start >= upTo {
+		return nil
+	}
+	for left := uint64(groupSize); left > 0 && len(w.long) > 0; {
+		part := Span{w.long[0].Start, min(w.long[0].End, w.long[0].Start+left)}
+		w.tracker.protect(part)
+		left, w.long[0].Start = left-part.Size(), part.End
+		if w.long[0].Size() == 0 {
+			w.long = w.long[1:]
+		}
+	}
+	return w.checkNoPins()
 }
 
 // Read fills b with the pages of some spans, and reports whether it could. That may fail while the process runs, and the
