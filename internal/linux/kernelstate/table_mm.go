@@ -1,7 +1,5 @@
 package kernelstate
 
-import "crypto/sha256"
-
 var mmTable = table{
 	name: "mm_struct",
 	rules: []rule{
@@ -48,7 +46,7 @@ func vdsoDigest(s scope) link {
 	pointer, data, size := s.member("context.vdso_image"), image.member("data"), image.member("size")
 	return link{text: func(w *walker, o object) []byte {
 		address := pointer.in(o.raw)
-		sum := sha256.Sum256(w.read(w.value(address, data), int(w.value(address, size))))
+		sum := VDSOSum(w.read(w.value(address, data), int(w.value(address, size))))
 		return sum[:]
 	}}
 }

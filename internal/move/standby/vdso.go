@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/kernelstate"
 	"perch.example/perch/internal/linux/trace"
 )
 
@@ -59,7 +60,7 @@ func readVDSO(pid int) (v vdso, instruction uint64, err error) {
 		if _, err := memory.ReadAt(code, int64(start)); err != nil {
 			return v, 0, err
 		}
-		v.Sum = sha256.Sum256(code)
+		v.Sum = kernelstate.VDSOSum(code)
 		if at := bytes.Index(code, []byte{0x0f, 0x05}); at >= 0 {
 			instruction = start + uint64(at)
 		}

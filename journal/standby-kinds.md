@@ -1,0 +1,79 @@
+# What a standby carries
+
+[standby.md](standby.md) has the engine, and [standby-threads.md](standby-threads.md) its threads and the freeze's speed. This entry has the other kinds of state. All ran on one machine, with Linux 7.3.
+
+## Two wrong answers of CRIU's moves
+
+[kernel-state.md](kernel-state.md) had reasoned both. Each was reproduced in `tests/memory` before its fix.
+
+**A mapping lost the lock of its descriptor.** CRIU opens each mapping's file anew, so closing the descriptor freed an `flock` or an OFD lock that the mapping had kept. The copy now maps the file again through the descriptor, which may be another process's. A private mapping that has been written is refused, since to map it again would drop its pages.
+
+Only an open file that is locked at the move is joined again. To join every one would add a trait to each SQLite server, and release 0.6 refuses traits that it does not know. So a lock that is first taken *after* a move by CRIU, on a file that was mapped before it, still ends with its descriptor. A standby has the same gap.
+
+**A file lost `POSIX_FADV_RANDOM`.** That, `SEQUENTIAL` and `NOREUSE` are carried. They change only speed, so they travel in a field that 0.6 passes over. An overlay keeps them in its lower file, which is not read, so there they are still lost.
+
+## A container's own credentials
+
+A standby that `runc` starts has the container's user and capabilities, and so may not choose its threads' ids.
+
+| Option | Verdict |
+|---|---|
+| Start it with more capabilities, and drop them | Not built. Its files would be opened with those, and the runtime's configuration would no longer be the container's. |
+| Clone and end threads until the id comes up | Not built. Ids reach millions. |
+| A helper process in the namespace, which sets `ns_last_pid` | The prototype's way. It must be started, and it holds an id that a thread may need. |
+| A `vfork` child for each run of consecutive ids | **Chosen.** It writes one file and exits, in 15 lines of assembly. |
+
+A standby that may choose ids still uses `clone3`, since other processes of its namespace cannot disturb that.
+
+`prlimit` on another user's process needs `CAP_SYS_RESOURCE` even to read, so the standby sets its own limits. Only a hard limit that must rise is set from outside. Priorities and affinities are set from outside, since to raise them takes a privilege.
+
+**Files are opened with the credentials that the source had then.** If the source has given up privileges, the standby's first thread does so in the first round, and a spare thread, the founder, keeps the first credentials until the freeze. Each descriptor is opened by whichever of the two is like its `f_cred`. A third set of credentials is refused by the witness.
+
+A wrong guess: a thread's `cred` is not its own while it is inside a call of an overlay file system, which lends it the mounter's. That refused 8 of 14 moves of a container that wrote to its layer. `real_cred` is read now.
+
+## Mapped files
+
+A mapped file may be missing on the target, half written or replaced until the freeze, and the stream has no way back to ask for pages again. So anonymous memory holds a file's place, and the pages that are sent, until the target's file has the source's size and ELF header. It is mapped then, and given those pages back. Shared mappings wait for the freeze, so a standby that is given up earlier has touched no file. A file that is cut short in place drops the standby's own pages; the freeze counts them, and refuses.
+
+Three ways in which the copy's areas could never merge again, so that `mremap` failed for good, were found by an independent test and by the witness:
+
+| Cause | Cure |
+|---|---|
+| A file's pieces came from different opens | All areas of one open file are mapped together. |
+| An overlay does not merge neighbours as it maps them, and the source's merged when they were registered | The list joins them first. |
+| Anonymous pieces that were not writable each got their own `anon_vma` | Such a piece is made writable and touched before it is closed. The same is not done for a file's private pieces. |
+
+`i_ctime_nsec` has a bit that any `stat` sets. Until that was masked, every file seemed to have changed.
+
+**Sparse memory swelled,** from 12 to 1,034 MiB, since each lone page that was written under `MADV_HUGEPAGE` took a huge one. A standby now has huge pages off until its last round, except while it faults in the blocks that were huge at the source.
+
+## Timers that send signals
+
+`ITIMER_REAL` may fire in either copy at any moment of the freeze. It is read after the signals that wait, and one that has fired since is set to fire at once, where its two signals become one. The witness compares "set, or its signal waits", and neither by itself. A row with a period of 1.5 ms tests that.
+
+POSIX timers are still refused, in the first round. Their signals do not merge, and carry counts of overruns, so they need their own protocol. None of the benchmark's servers has one.
+
+## Another vDSO
+
+The vDSOs of Debian's cloud kernels were taken from their packages and compared by section:
+
+| Releases | What differs |
+|---|---|
+| 6.12.122 and 6.12.124 | Only the notes, which name the build |
+| 6.1.0-60 and 6.1.0-61 | Only the notes |
+| 6.1.0-47 and 6.1.0-60 | The notes, the code and the symbols |
+
+So the notes no longer count, which should let a drain for a small update use standbys. No move between two kernels has been run. For other code the standby would need the old vDSO as plain memory, with a jump at each entry, and the witness would have to be told of that. It is not built.
+
+## What the benchmark's servers needed
+
+Under `runc` and containerd, redis, memcached, the JVM, Node 20 and the SQLite server needed only the container's credentials and streams, the JVM's lock on its mapped counters, and V8's protection key. That Node has no ring.
+
+## Still refused, and so left to CRIU
+
+POSIX timers, `mlock`, named areas, shared anonymous memory, memfds and deleted files, inotify, io_uring, UDP and named Unix sockets, `O_DIRECT`, the subreaper flag, barriers to speculation, children, and a vDSO with other code. Named areas could not be tested, since this kernel lacks them.
+
+## Still wrong
+
+- A signal that reaches the source after its last round is lost, as under CRIU. To carry it would take a message after the commit.
+- If a mover dies while its finished standby holds a robust mutex in a shared file, the kernel marks the target's copy of that mutex as abandoned. A standby that is discarded empties its lists first.
