@@ -1,7 +1,9 @@
 package trace
 
 import (
+	"errors"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,11 +19,30 @@ type Frozen struct{ threads group }
 // No thread stops in the midst of clockCode, which is the vDSO.
 func Freeze(pid int, clockCode Code) (*Frozen, error) {
 	f := new(Frozen)
-	if err := f.threads.stop(pid, clockCode); err != nil {
+	stopped, err := f.threads.stop(pid, clockCode)
+	if err == nil {
+		err = f.awaitEnds(pid, stopped)
+	}
+	if err != nil {
 		f.Thaw()
 		return nil, err
 	}
 	return f, nil
+}
+
+// awaitEnds returns once the process has only the threads that have stopped. The kernel's iterators end early if a thread
+// goes while they are at it.
+func (f *Frozen) awaitEnds(pid, stopped int) error {
+	for deadline := time.Now().Add(stopPatience); !hasThreads(pid, stopped); {
+		if time.Now().After(deadline) {
+			return errors.New("a thread is slow to end")
+		}
+		for _, t := range f.threads {
+			t.collect()
+		}
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
+	}
+	return nil
 }
 
 // Thaw lets the threads run.

@@ -32,7 +32,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if err := all.stop(pid, Code{}); err != nil { // or another thread might fork while the file is open
+		if _, err := all.stop(pid, Code{}); err != nil { // or another thread might fork while the file is open
 			return err
 		}
 		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}
@@ -62,25 +62,26 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 // stopPatience bounds the time for which some threads of a process wait for another to stop.
 const stopPatience = 250 * time.Millisecond
 
-// stop stops all of a process's threads. The first goes first, since an exec of its own could bring others unseen.
-func (g *group) stop(pid int, outside Code) error {
+// stop stops all of a process's threads, and counts them. Any others are ending. The first goes first, since an exec of its own could bring others unseen.
+func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 	deadline := time.Now().Add(stopPatience)
 	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
-		return err
+		return 0, err
 	}
 	if err := Thread(pid).settle(deadline, outside); err != nil {
-		return err
+		return 0, err
 	}
-	seen, stopped := map[int]bool{pid: true}, 1
+	seen := map[int]bool{pid: true}
+	stopped = 1
 	for !hasThreads(pid, stopped) {
 		fresh, err := unseenThreads(pid, seen)
 		if err != nil || len(fresh) == 0 {
-			return err
+			return stopped, err
 		}
 		settled := len(*g)
 		for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
 			if !isEnding(tid) {
-				return err
+				return 0, err
 			}
 		}
 		for _, t := range (*g)[settled:] {
@@ -88,11 +89,11 @@ func (g *group) stop(pid int, outside Code) error {
 			if err == nil {
 				stopped++
 			} else if !isEnding(int(t)) {
-				return err
+				return 0, err
 			}
 		}
 	}
-	return nil
+	return stopped, nil
 }
 
 // hasThreads reports whether a process has just so many, which is much cheaper to ask than their list.

@@ -58,6 +58,10 @@ func (c *container) run(how *syscall.ProcAttr) {
 // copyFiles replaces each file of the latest volume.
 func (c *container) copyFiles() error {
 	for _, entry := range must(os.ReadDir(c.oldVolume)) {
+		if entry.IsDir() {
+			check(os.Mkdir(filepath.Join(c.volume, entry.Name()), 0o700))
+			continue
+		}
 		check(os.WriteFile(c.volume+"/new", must(os.ReadFile(filepath.Join(c.oldVolume, entry.Name()))), 0o600))
 		check(os.Rename(c.volume+"/new", filepath.Join(c.volume, entry.Name())))
 	}
@@ -115,6 +119,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"divided-area", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},
+		{"own-directory", root},
 		{"quick-alarm", root},
 		{"slow-alarm", root},
 		{"signal-file", root},

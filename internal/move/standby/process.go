@@ -114,7 +114,7 @@ func membarrierCommands(state uint64) (commands uint64) {
 	return commands
 }
 
-// processKind carries the directory, the umask and the layout of memory, and refuses the settings that nothing carries.
+// processKind carries the umask and the layout of memory, and refuses the settings that nothing carries.
 type processKind struct {
 	// fresh is the standby as it started.
 	fresh *processState
@@ -189,7 +189,6 @@ func (k *processKind) receive(t *Standby) error {
 		layout := slices.Concat(bytesOf(&wanted.Layout), bytesOf(&vector))
 		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, t.stub.place(layout), uint64(len(layout)))
 		t.stub.add(unix.SYS_UMASK, wanted.Umask)
-		t.stub.add(unix.SYS_CHDIR, t.stub.place([]byte(wanted.Directory)))
 	}
 	return t.stub.run(t.founder)
 }

@@ -382,7 +382,7 @@ func forgetRobustLists(t *Standby) {
 	}
 }
 
-// leaderKind ends the founder, and gives the first thread its settings. That waits for the freeze, since the other threads
+// leaderKind ends the founder, and gives the first thread its settings and directory. That waits for the freeze, since the other threads
 // may inherit from it.
 type leaderKind struct{}
 
@@ -396,6 +396,10 @@ func (leaderKind) send(s *Source) error {
 func (leaderKind) receive(t *Standby) error {
 	if !t.frozen {
 		return nil
+	}
+	// The directory may have come only with the last of the task's files.
+	if _, err := t.stub.call(t.founder, unix.SYS_CHDIR, t.stub.place([]byte(t.process.Directory))); err != nil {
+		return err
 	}
 	if t.founder != t.pid {
 		if err := t.stub.exit(t.founder); err != nil {

@@ -411,6 +411,11 @@ static void advised_file(void) {
 	FOR_EACH_QUESTION {}
 }
 
+static void own_directory(void) {
+	CHECK(!mkdir("/mnt/directory", 0700) && !chdir("/mnt/directory"));
+	FOR_EACH_QUESTION CHECK(!access("../directory", F_OK));
+}
+
 static void robust_mutex(void) {
 	pthread_mutex_t *mutex = mmap(0, page, RW, MAP_SHARED, new_file("/mnt/mutex", page), 0);
 	pthread_mutexattr_t kind;
@@ -486,6 +491,7 @@ int main(int argc, char **argv) {
 	KIND(clock_reader);
 	KIND(sleeping_threads);
 	KIND(tiles);
+	KIND(own_directory);
 	KIND(quick_alarm);
 	KIND(slow_alarm);
 	KIND(signal_file);
