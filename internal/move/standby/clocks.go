@@ -76,12 +76,45 @@ func (id Identity) UnshareClocks() error {
 	return spare.UnshareClocks(offsets)
 }
 
-// clockKind sees to it that no clock goes back. A namespace's offsets are fixed before its first process starts, so the
-// standby's clocks lag if this host's time of day does. The freeze usually outlasts that.
-type clockKind struct{}
+// A namespace's offsets are fixed before its first process starts, so the standby's clocks lead or lag as this host's time
+// of day does. longestClockWait bounds what a lag may add to the freeze, and furthestClockLead how far the clocks may jump.
+const longestClockWait, furthestClockLead = 100 * time.Millisecond, 250 * time.Millisecond
 
-// longestClockWait bounds what that lag may add to the freeze, and furthestClockLead how far the clocks may jump forward.
-const longestClockWait, furthestClockLead = 100 * time.Millisecond, time.Minute
+// leadKind sees to it that no clock jumps forward, which would end every timeout within the jump. Each round starts with a
+// reading. Any may be delayed, so the one that came soonest counts.
+type leadKind struct {
+	least    time.Duration
+	hasLeast bool
+}
+
+func (*leadKind) send(s *Source) error {
+	now, err := readClocks(s.pid)
+	if err != nil {
+		return err
+	}
+	return s.put(now.Monotonic)
+}
+
+func (k *leadKind) receive(t *Standby) error {
+	var reading time.Duration
+	if err := t.get(&reading); err != nil || k.hasLeast && k.least <= furthestClockLead {
+		return err
+	}
+	now, err := readClocks(t.pid)
+	if err != nil {
+		return err
+	}
+	if lead := now.Monotonic - reading; !k.hasLeast || lead < k.least {
+		k.least, k.hasLeast = lead, true
+	}
+	if t.frozen && k.least > furthestClockLead {
+		return refuse("the standby's are up to %v ahead, as this host's time of day must be", k.least)
+	}
+	return nil
+}
+
+// clockKind sees to it that no clock goes back. The freeze usually outlasts any lag.
+type clockKind struct{}
 
 func (clockKind) send(s *Source) error {
 	if !s.frozen {
@@ -103,7 +136,7 @@ func (clockKind) receive(t *Standby) error {
 		return err
 	}
 	lag := max(frozen.Monotonic-now.Monotonic, frozen.Boot-now.Boot)
-	if lag > longestClockWait || lag < -furthestClockLead {
+	if lag > longestClockWait {
 		return refuse("the standby's are %v behind", lag)
 	}
 	time.Sleep(lag)

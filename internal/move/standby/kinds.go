@@ -28,6 +28,7 @@ func newKinds() []namedKind {
 	return []namedKind{
 		{"kernel state", new(observerKind)}, // It only starts a snapshot, which takes a while.
 		{"survey", new(surveyKind)},
+		{"clocks", new(leadKind)},
 		{"process", new(processKind)},  // It is early, since the others use its record.
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
 		{"threads", new(endedKind)},

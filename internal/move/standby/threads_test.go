@@ -5,6 +5,7 @@ package standby
 import (
 	"bytes"
 	"maps"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,4 +115,14 @@ func TestContextsAreThoseThatPtraceGives(t *testing.T) {
 		source.Thaw()
 		k.ask()
 	}
+}
+
+func TestAStandbyWhoseClocksWouldJumpIsRefused(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "clock")
+	k.ask()
+	k.runtime = func(*syscall.ProcAttr) { // It stands for a host whose time of day is ahead.
+		check(Identity{Clocks: must(readClocks(k.pid)), ReadAt: time.Now().Add(-2 * time.Second)}.UnshareClocks())
+	}
+	k.mustRefuse("ahead")
+	k.ask()
 }
