@@ -1,7 +1,7 @@
 # Making the benchmark of containers able to judge a drain
 
 Sources can have their own cores, hogs run beside containers, nodes can run another release, and the report has a move's CPU and the floor.
-**Containers still do not run under `--workers`,** so `whole-rack` parses and is refused.
+Containers run under `--workers` too; [separate-machines](separate-machines.md) has the first figures from there.
 
 ## Choices
 
@@ -13,7 +13,6 @@ Sources can have their own cores, hogs run beside containers, nodes can run anot
   The weakness: a frozen or starved task uses less than its rate, so the cost comes out low, and a JVM that still compiles before the drain has the same effect.
 - **Each hog has a cgroup beside the containers'.** One cgroup for all the loops would weigh as much as one container, however many they were. Their time is taken off exactly.
 - **The delay is on the switch's ports,** which each packet leaves once. Only the refusal has been run, on a kernel without netem. The rule itself has never carried a packet.
-- **A move's `engine` is typed and empty.** The product reports none yet.
 
 ## Figures
 
@@ -28,12 +27,53 @@ One run each, with 2 cores for the source and 2 for all else, on a machine that 
 
 The sums, 1.8 to 2.0 s, agree with the earlier finding of about two CPU-seconds for a small move, and hogs hardly change them.
 
-## What workers need
+## On workers
 
-None of this is begun.
+### The network
 
-- `site` reaches machines through `/proc` and their disks. It needs one typed interface for a machine's part, with a local and a remote form.
-- Streams and their checks must run on the client hosts' machines, with measured offsets between the clocks.
-- Addresses come from one /24, `byID` and `named` search lists, and the meter reads every container's cgroup on every host each 100 ms.
-- The coordinator must supply the images, and something must pack a worker's programs.
-- `--interrupt` strikes one target or the leader. Losing a router too needs `kill` events.
+A worker has one address, and may hold several hosts. A network of virtual machines also drops packets to any other address.
+
+| Option | Why not, or why |
+|---|---|
+| Nodes share the worker's network, a port each, as the streams' benchmark and the first rig did | No limit, delay or byte count for each link. A silent kill needs rules in the worker's own firewall. That is a second network to write. Not built. |
+| A namespace for each node, with the worker's address, and ports steered to it | Agents announce the address that they listen on, and two on one worker must reach each other. It changes the worker's routing. Not built. |
+| **A switch on each worker, joined by VXLAN** | The same machines, links, counters and kills as on one machine. The worker's own namespace gets one UDP socket. It costs 50 bytes a packet. |
+
+The tunnel and the bridge do not change the result. `full-host` on 0.6 gave 4.5 s, a drain of 25.9 s and 1.9 CPU-seconds a move. The rig, on the bare network, had given 4.3 to 7.1 s, 25.5 to 25.9 s and 2.
+
+Neighbours and the switches' ports are static. With ARP, 140 machines can need 20,000 entries in a table that holds 1,024 for the whole kernel, and a dead machine's packets are flooded to every other link's counter.
+So a dead machine no longer causes "no route to host" after some seconds, on one machine either. It is silent, as the scenarios' page asks.
+
+The coordinator calls the store from a machine of its own, behind its own switch, so it needs root. The other way was to pass seven of the client's calls, and the drain's events, through a worker.
+
+### One form of each operation
+
+An operation is a method of `site` with one argument and one result. `part.go` lists them. In this process it is a plain call, and on a worker it is encoded, with the types checked at both ends by the compiler.
+A Go interface with a remote twin would have been 18 methods written three times.
+
+### What is sent
+
+A worker is sent the scenario, numbers and keys. Images, commands and binaries come from its own machine or pack, so the coordinator only compares their digests.
+A scenario's names become arguments of `ctr`, so the worker checks them again.
+
+A container's last values are not sent either. They follow from the seed and the number of writes on each connection, so its host replays them. That also removed the state that streams shared.
+
+Writes' times are sent whole, so stalls are computed by the same code everywhere. With made-up times for 65 s of `whole-rack`, 13,200 connections had 11.3 million writes.
+They were 164 MiB on the wire, and the coordinator judged them in 0.4 s and 486 MiB. Its ten minutes' limit would take about 4 GiB.
+
+The widest real run had 81 nodes on eight workers as processes, 60 small containers, and lost the leader, a router and a target. Set-up took 15 s.
+
+### The pack
+
+The pack's tools have their loader and libraries in it, by `patchelf`, so it works at one path only. A wrapper that runs the loader would move freely, but runc starts `/proc/self/exe`. It is 570 MB, most of it images.
+
+## Can the client see a stall of 5 to 50 ms?
+
+- **It is open-loop.** A test on a virtual clock freezes a server for 5, 20 and 50 ms, with no buffer between them. Every write keeps its time, and the stall is within 1 ms of the freeze.
+- **Writes sample a freeze.** A connection sees one only if a write falls in it, and then sees what is left of it. `whole-rack`'s send about 15 a second, so three in four miss a freeze of 20 ms.
+  If all freezes are alike, the p99 is short by only 0.01 over the rate, which is 0.7 ms. The median says little. A few long freezes are understated, by 15 ms if they are one in twenty, so read `freeze_ms` too.
+- **A stall is the worst write of a whole move and 2 s more,** so it is never below `quiet_ms`. That is 3 to 6 ms on a calm machine.
+- **The client's own timers** are now in the report, as `client_late_ms`. Its p99 is 4 to 5 ms on four busy cores, and 74 to 85 ms when 24 hosts saturate them. Stalls of 5 ms need cores that the client has to itself.
+
+A wrong guess was that the client waited behind the agents' priority. At their nice value of -20 the p99 was 4.7 and 5.5 ms against 4.7 and 5.2, and on saturated cores 91 and 129 against 85 and 74.
+A slice of 100 µs as well gave 63 and 50. That mends nothing, so neither was kept.

@@ -214,6 +214,11 @@ func (m *Machine) Run(ctx context.Context, args ...string) (string, error) {
 
 // Spawn starts a command, whose output goes to a file on the disk.
 func (m *Machine) Spawn(log string, args ...string) error {
+	return m.SpawnThen(func() {}, log, args...)
+}
+
+// SpawnThen is Spawn, and calls ended once a command that started has.
+func (m *Machine) SpawnThen(ended func(), log string, args ...string) error {
 	output, err := os.OpenFile(m.Path(log), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -224,7 +229,10 @@ func (m *Machine) Spawn(log string, args ...string) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	go func() { _ = cmd.Wait() }()
+	go func() {
+		_ = cmd.Wait() // Its log says why.
+		ended()
+	}()
 	return nil
 }
 

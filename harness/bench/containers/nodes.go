@@ -40,8 +40,10 @@ func (s *site) startNodes(ctx context.Context, roles []role) error {
 }
 
 func (s *site) startNode(m *machine, args ...string) error {
-	return m.Spawn("node.log", slices.Concat(enginePrefix(s.Engine), []string{"nice", "-n", fmt.Sprint(process.Nice)}, s.nodeCommand(m, args...))...)
+	return m.SpawnThen(m.markNodeEnded, "node.log", slices.Concat(enginePrefix(s.Engine), []string{"nice", "-n", fmt.Sprint(process.Nice)}, s.nodeCommand(m, args...))...)
 }
+
+func (m *machine) markNodeEnded() { m.nodeEnded.Store(true) }
 
 func (s *site) nodeCommand(m *machine, args ...string) []string {
 	return slices.Concat([]string{"perch"}, args, []string{"--listen", m.locator().String(), "--cluster", s.keys})
@@ -59,12 +61,13 @@ func (s *site) startAgent(ctx context.Context, m *machine, rack string) error {
 	if err := s.startNode(m, "host", "--name", m.name, "--rack", rack, "--namespaces", "--namespace-dir", sandbox.NamespaceDir, "--mover", "criu"); err != nil {
 		return err
 	}
-	err := sandbox.Until(ctx, "the agent of "+m.name+" answers", func() bool {
+	answers := func() bool {
 		_, err := records.At(m.Inside(sandbox.NamespaceDir)).Hosts("")
 		return err == nil
-	})
-	if err != nil {
-		return fmt.Errorf("%w; its log ends: %s", err, m.lastWords("node.log"))
+	}
+	err := sandbox.Until(ctx, "it answers, or has ended", func() bool { return answers() || m.nodeEnded.Load() })
+	if err != nil || m.nodeEnded.Load() {
+		return fmt.Errorf("the agent of %s did not start; its log ends: %s", m.name, m.lastWords("node.log"))
 	}
 	return nil
 }

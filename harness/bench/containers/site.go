@@ -32,8 +32,8 @@ var tools = []string{"containerd", "containerd-shim-runc-v2", "ctr", "runc", "cr
 type machine struct {
 	*sandbox.Machine
 	*node
-	off atomic.Bool
-	cpu cpuClock
+	off, nodeEnded atomic.Bool
+	cpu            cpuClock
 }
 
 // A site is one real machine's share of a run.

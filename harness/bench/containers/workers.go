@@ -22,10 +22,20 @@ type WorkerLoad struct {
 	ReceivedGbit float64 `json:"received_gbit_per_s"`
 }
 
-// WriteSummary writes one line for a person.
+// tolerableTheft is the share of a machine's time that a hypervisor may take before a run says nothing of speed.
+const tolerableTheft = 0.1
+
+// WriteSummary writes one line for a person, or none for a run without a drain.
 func (l WorkerLoad) WriteSummary(w io.Writer) {
-	fmt.Fprintf(w, "worker    %.1f of %d cores busy in the drain, %.2f stolen; %.2f Gbit/s out, %.2f in: %s\n",
-		l.BusyCores, l.Cores, l.StolenCores, l.SentGbit, l.ReceivedGbit, strings.Join(l.Nodes, " "))
+	if l.BusyCores == 0 {
+		return
+	}
+	warning := ""
+	if l.StolenCores > tolerableTheft*float64(l.Cores) {
+		warning = " (over a tenth: distrust the times)"
+	}
+	fmt.Fprintf(w, "worker    %.1f of %d cores busy in the drain, %.2f stolen%s; %.2f Gbit/s out, %.2f in: %s\n",
+		l.BusyCores, l.Cores, l.StolenCores, warning, l.SentGbit, l.ReceivedGbit, strings.Join(l.Nodes, " "))
 }
 
 func (r *run) workerLoads() (loads []WorkerLoad) {
