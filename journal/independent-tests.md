@@ -3,6 +3,81 @@
 Each tester was a model that had not written the code. It had the promises and the known bugs, and showed each find on unchanged programs, by a script with a control.
 The scripts are in `tests/faults/testdata`.
 
+## Of the standby
+
+This processor has AMX and protection keys. Every run had four cores, so no figure here is one of speed.
+
+**The tool** is `holds-containers-answer-rightly-through-drains`. Containers under containerd or Podman count their requests, and the clients record every answer.
+Each counter must give every number once, in the order of real time. The servers are redis, memcached, a JVM, SQLite, a Go server, and `busy.c`, whose threads each do one thing without pause and check it.
+The script drains the hosts in turn, or moves each task to and fro. It can aim each fault at the milliseconds after a task has been stopped, which a fault at a random time almost never meets.
+
+### Found
+
+| What | Engine | Commit | How | Fixed in |
+|---|---|---|---|---|
+| **A container's second read-only bind of one directory becomes writable,** and it overwrites the host's file. 0.6 does it too. | CRIU | 41b37d53 | The standby refused a container that CRIU had moved, since its mounts differed from a fresh one's. | 8d474e1b |
+| **Sparse memory with `MADV_HUGEPAGE` swells,** from 12 to 1,034 MiB, and a trimmed heap from 23 to 410. | Standby | f8c5895a | `holds-ordinary-tasks-move` | ff182622 |
+| A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | |
+| A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
+| Nor can an area that `mprotect` had divided when it moved. | Standby | 8b1e724c | Reading; `divided-area` | f8c5895a |
+| A sleep starts again, and so ends late. Its authors had listed that. | Standby | 45b0fc74 | `timed-waits` | f8c5895a |
+| A thread that is stopped in the vDSO adds the target's offset to the source's clock, so one reading is wrong by the difference of their uptimes. | Both | 8b1e724c | Disassembly. Of 3,000 stops of a thread that only reads the clock, 4 fell in those five instructions. **The wrong reading was never seen:** that takes two kernels. | f8c5895a, 75de9b60 |
+| Nothing looked for pinned pages, or for an `exec` between rounds. | Standby | 43e0a8f8 | Only reading | 4f67a930 |
+| If the target's time of day is ahead, `CLOCK_MONOTONIC` jumps by as much, up to 10 s. | Standby | 20b2d390 | Only reading | |
+| While both DaemonSets are paused, a crashing pod becomes ready, though nothing listens. | | 43e0a8f8 | Reading; `absent-daemons-make-a-crashing-pod-ready` | |
+
+Four false refusals were found too:
+
+- A thread that is inside overlayfs has its mounter's credentials. That refused 8 of 14 tries of one container. Fixed in 954e4cc3.
+- A mover's first thread was left in a container's IPC namespace, about once in 100 moves. Fixed in 7f76dbcd.
+- memcached's connections were given keep-alive settings that they had never set. Fixed in 966fb481.
+- runc's own `SIGURG` can still be pending in a standby. That refused 22 tries of a Go server in the freeze, beside 68 that committed.
+
+### What held
+
+| Run | Engine | Commit | Requests | Moves | Faults |
+|---|---|---|---|---|---|
+| Drains, with faults at random times, seed 71001 | CRIU | 44049ac6 | 28,375 | 60 | 52 |
+| The same, seed 71002 | Standby | 45b0fc74 | 28,841 | 30 | 59 |
+| Movers killed in the freeze, seed 71004 | Standby | 981ac30c | 7,517 | 30 | 41 |
+| Agents killed, paused and cut off in the freeze, and cancels, seed 71006 | Standby | 966fb481 | 12,493 | 40 | 23 |
+| redis, a JVM and SQLite under all those, seed 71007 | Standby | 966fb481 | 22,785 | 23 | 37 |
+| Full, half-closed and opening connections | Standby | 966fb481 | 11,893 | 60 | 0 |
+| Go, with 300 connections, edges and `splice` | Standby | 0613e8fb | 30,179 | 108 | 0 |
+| Podman, with movers and agents killed in the freeze, seed 71008 | Standby | 0613e8fb | 28,858 | 10 | 41 |
+
+A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
+One run, with seed 71003, failed by the divided area above. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
+
+**Processor state.** The four scripts on it hold at 43e0a8f8. The two on AMX and on speculation move their programs, also with `TILES=1`, and the two on protection keys are refused unharmed.
+`TestStateIsCarried` and `TestSettingsAreCarried` pass in every row. The rows for tagged addresses, `PR_SET_IO_FLUSHER`, `PR_SCHED_CORE` and I/O ports skip here.
+
+**Wrong guesses.**
+
+- A connection that is made ahead does time out its keep-alives in the standby, which then queues a reset. But the agent drops a live connection's bare segments before the release. `holds-connection-outlives-its-standbys-keep-alive` keeps that so.
+- Rseq areas that are registered ahead spoiled neither a reused stack nor a thread's processor number.
+- Dropping whole page tables between rounds hides nothing from the quick scan.
+
+**Left as it is, under both engines.** After a move, new threads get ids that ended ones have had, sooner than they would have.
+
+**Not tested here:** a container that is not root's, since this machine lacks `CAP_SYS_RESOURCE` and so refuses it; two kernels or two machines; huge pages set to `always`; power cuts under the standby.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The drain test places its tasks by name (31cab1f1) | As strict. Its subject is the leader's death, and its assertions are unchanged. |
+| Fixtures no longer retry (75816b79) | Stricter. Aborts and the number of starts are now demanded exactly. |
+| Three tests are freed from the machine's process ids (00b78f44) | As strict. Only their set-up changed. |
+| The test of a program's own limits runs alone (1d1a8b72) | The test is unchanged. But what failed it can abort a real program's move. |
+| `files-rig.sh` since 03d60170 | It only gained `network_disk`. |
+| The benchmark's checks follow its new types | The same cases, and one more for a lost last write. |
+| `TestAChangeAfterTheRoundsIsRefusedInTheFreeze` uses `PR_SET_MDWE` | As strict. |
+| The standby's row `waits` has an endless `epoll_wait` | It no longer demands that a timed one goes on, which is the listed bug `move-ends-a-timed-wait`. The other four waits must now keep their deadlines, which is stricter. |
+| `TestWhatEachMoveOfADrainCosts` | The upper limits are as strict or stricter. The lower ones for BPF only show that the counter counts. |
+| The test of huge pages ignored a check's error | That was weaker, and has been undone. |
+| `TestAStarvedHostTellsItsTasksHowLongPacketsWait` | Stricter on recovery. Its first check, that one pause does not count, now comes after the host has caught up, since a host now reports its lag for as long as that lasts. So it shows only that a pause leaves no memory. |
+
 ## Of the fixes to 0.6
 
 The processor had neither AMX nor protection keys, so nothing here tests those. The four cores were shared by several rigs at once, so no figure here is one of speed.
