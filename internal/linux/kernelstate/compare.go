@@ -129,8 +129,7 @@ type side struct {
 }
 
 func (s *Snapshot) sideOf(e entry) side {
-	data := s.bytesOf(e)
-	return side{s.schema, [streams]cursor{{rest: data[settledStream]}, {rest: data[liveStream]}}}
+	return side{s.schema, [streams]cursor{{rest: e.data[settledStream]}, {rest: e.data[liveStream]}}}
 }
 
 // next returns the shape of the next child, or nil after the last.
@@ -189,11 +188,11 @@ func (c *comparison) report(kind Kind, member, detail string) {
 }
 
 func (c *comparison) entry(ours, theirs entry) {
-	a, b := c.source.sideOf(ours), c.standby.sideOf(theirs)
-	if c.sameSchema && bytes.Equal(a.in[settledStream].rest, b.in[settledStream].rest) &&
-		(c.phase == Running || bytes.Equal(a.in[liveStream].rest, b.in[liveStream].rest)) {
+	if c.sameSchema && bytes.Equal(ours.data[settledStream], theirs.data[settledStream]) &&
+		(c.phase == Running || bytes.Equal(ours.data[liveStream], theirs.data[liveStream])) {
 		return
 	}
+	a, b := c.source.sideOf(ours), c.standby.sideOf(theirs)
 	c.key = ours.key
 	c.children(&a, &b)
 	if a.failed() || b.failed() {

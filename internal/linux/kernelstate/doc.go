@@ -9,6 +9,7 @@
 //  2. [Reader.Take] copies a process's structures out of the kernel with BPF, and reduces them to a [Snapshot]. That has
 //     an entry for the process, and one for each thread, memory area, descriptor and epoll watch. The process is not
 //     stopped, and no kernel address is kept.
+//     [Reader.Retake] is faster, and tells which descriptors have changed since an earlier snapshot.
 //  3. [Snapshot.Encode] and [Decode] take a snapshot to another host. Members are named once, and an entry that has not
 //     changed since the last snapshot is not sent again.
 //  4. [Compare] matches members by name, so the kernels may differ. Any [Difference] means that the copy must not run.

@@ -58,13 +58,13 @@ func (s *Snapshot) Encode(out []byte, base *Snapshot) []byte {
 			begin(stepDrop)
 			old = old[1:]
 		}
-		now := s.bytesOf(e)
+		now := e.data
 		if len(old) == 0 || old[0].key != e.key {
 			begin(stepAdd)
 			out = appendKey(out, e.key)
 			out = appendEdits(out, now, previous)
 		} else {
-			before := base.bytesOf(old[0])
+			before := old[0].data
 			old = old[1:]
 			if bytes.Equal(now[settledStream], before[settledStream]) && bytes.Equal(now[liveStream], before[liveStream]) {
 				kept++
@@ -137,9 +137,6 @@ func Decode(message []byte, base *Snapshot) (*Snapshot, error) {
 	default:
 		s.schema = base.schema
 		s.entries = make([]entry, 0, len(base.entries))
-		for i := range s.data {
-			s.data[i] = make([]byte, 0, len(base.data[i])*9/8)
-		}
 	}
 	for count := in.number(); count > 0 && !in.failed; count-- {
 		d := Difference{Kind: Kind(in.byte()), Entry: in.key(), Member: string(in.text()), Detail: string(in.text())}
@@ -148,69 +145,73 @@ func Decode(message []byte, base *Snapshot) (*Snapshot, error) {
 		}
 		s.obstacles = append(s.obstacles, d)
 	}
-	s.decodeEntries(in, base)
+	(&decoder{Snapshot: s, in: in}).decodeEntries(base)
 	if in.failed || len(in.rest) > 0 {
 		return nil, errDamaged
 	}
 	return s, nil
 }
 
-func (s *Snapshot) decodeEntries(in *cursor, base *Snapshot) {
-	old := base.entries
+// A decoder makes a snapshot's entries.
+type decoder struct {
+	*Snapshot
+	in      *cursor
+	arena   arena
+	scratch []byte
+	size    int // of all that it has made
+}
+
+func (d *decoder) decodeEntries(base *Snapshot) {
+	in, old := d.in, base.entries
 	for step := in.byte(); step != stepEnd; step = in.byte() {
 		switch {
 		case step == stepKeep:
 			count := in.number()
-			if count > uint64(len(old)) {
+			if count == 0 || count > uint64(len(old)) {
 				in.fail()
 				return
 			}
-			for _, e := range old[:count] {
-				start := s.ends()
-				for i, data := range base.bytesOf(e) {
-					s.data[i] = append(s.data[i], data...)
-				}
-				s.addDecoded(in, e.key, start)
-			}
+			d.add(old[:count]...)
 			old = old[count:]
 		case step == stepDrop && len(old) > 0:
 			old = old[1:]
 		case step == stepEdit && len(old) > 0:
-			s.decodeEdits(in, old[0].key, base.bytesOf(old[0]))
+			d.decodeEdits(old[0].key, old[0].data)
 			old = old[1:]
 		case step == stepAdd:
 			var previous [streams][]byte
-			if len(s.entries) > 0 {
-				previous = s.bytesOf(s.entries[len(s.entries)-1])
+			if len(d.entries) > 0 {
+				previous = d.entries[len(d.entries)-1].data
 			}
-			s.decodeEdits(in, in.key(), previous)
+			d.decodeEdits(in.key(), previous)
 		default:
 			in.fail()
 		}
 	}
 }
 
-func (s *Snapshot) decodeEdits(in *cursor, k Key, before [streams][]byte) {
-	start := s.ends()
-	for i := range s.data {
-		size := in.number()
-		for at := uint64(0); at < size; {
-			same, fresh := in.number(), in.text()
-			rest := before[i][min(at, uint64(len(before[i]))):]
-			if in.failed || same > uint64(len(rest)) || len(s.data[i]) > maxDecodedSize {
-				in.fail()
+func (d *decoder) decodeEdits(k Key, before [streams][]byte) {
+	e := entry{key: k}
+	for i := range e.data {
+		d.scratch = d.scratch[:0]
+		for size := d.in.number(); uint64(len(d.scratch)) < size; {
+			same, fresh := d.in.number(), d.in.text()
+			rest := before[i][min(len(d.scratch), len(before[i])):]
+			if d.in.failed || same > uint64(len(rest)) || d.size > maxDecodedSize {
+				d.in.fail()
 				return
 			}
-			s.data[i] = append(append(s.data[i], rest[:same]...), fresh...)
-			at += same + uint64(len(fresh))
+			d.scratch = append(append(d.scratch, rest[:same]...), fresh...)
 		}
+		e.data[i], d.size = d.arena.keep(d.scratch), d.size+len(d.scratch)
 	}
-	s.addDecoded(in, k, start)
+	d.add(e)
 }
 
-func (s *Snapshot) addDecoded(in *cursor, k Key, start [streams]int) {
-	if k.Class >= classes || len(s.entries) > 0 && s.entries[len(s.entries)-1].key.compare(k) >= 0 {
-		in.fail()
+// add takes some entries that are in order.
+func (d *decoder) add(next ...entry) {
+	if k := next[0].key; k.Class >= classes || len(d.entries) > 0 && d.entries[len(d.entries)-1].key.compare(k) >= 0 {
+		d.in.fail()
 	}
-	s.entries = append(s.entries, entry{k, s.since(start)})
+	d.entries = append(d.entries, next...)
 }

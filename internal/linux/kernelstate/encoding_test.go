@@ -19,8 +19,7 @@ func madeUp(t *testing.T, fields []field, values ...uint64) *Snapshot {
 	}
 	described, err := newSchema([]*layout{l})
 	check(t, err)
-	s := &Snapshot{id: 1, schema: described, data: [streams][]byte{append(record, 0)}}
-	s.entries = []entry{{spans: s.since([streams]int{})}}
+	s := &Snapshot{id: 1, schema: described, entries: []entry{{data: [streams][]byte{append(record, 0)}}}}
 	received, err := Decode(s.Encode(nil, nil), nil)
 	check(t, err)
 	return received

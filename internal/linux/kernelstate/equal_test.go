@@ -71,7 +71,9 @@ func TestFilesAreNamedAsTheProcessSeesThem(t *testing.T) {
 	if found := Compare(snapshots[0], snapshots[1], Frozen); len(found) > 0 {
 		t.Error("they differ:", listing(found))
 	}
-	if name := filepath.Join(directory, "root/file"); !strings.Contains(string(snapshots[0].data[settledStream]), name) {
+	if name := filepath.Join(directory, "root/file"); !slices.ContainsFunc(snapshots[0].entries, func(e entry) bool {
+		return strings.Contains(string(e.data[settledStream]), name)
+	}) {
 		t.Error("the snapshot does not name", name)
 	}
 }
@@ -164,6 +166,37 @@ func TestARunningProcessCanBeRead(t *testing.T) {
 			t.Fatal("it changed on the way:", listing(found))
 		}
 		previous = taken
+	}
+}
+
+// So many connections are read on several threads. One has become a pipe, whose ends must be read in order.
+func TestAnEarlierSnapshotShowsWhichFilesHaveChanged(t *testing.T) {
+	s := startPython(t, t.TempDir())
+	s.run(`os.closerange(3, 1024); l = create_server(("::1", 7000), family=AF_INET6); p = select.epoll()`)
+	s.run(`c = [x for _ in range(300) for x in (create_connection(("::1", 7000)), l.accept()[0])]; [p.register(x) for x in c]`)
+	var earlier, later, alone Snapshot
+	s.stop()
+	check(t, s.reader.Take(s.pid, &earlier, Options{}))
+	s.resume()
+	s.run(`c[100].send(b"x"); c[200].setsockopt(IPPROTO_TCP, TCP_NODELAY, 1); c[300].close(); r, w = os.pipe()`)
+	s.stop()
+	check(t, s.reader.Retake(s.pid, &later, Options{}, Earlier{Snapshot: &earlier}))
+	check(t, s.reader.Take(s.pid, &alone, Options{}))
+	if found := Compare(&later, &alone, Frozen); len(found) > 0 {
+		t.Error("it differs from a snapshot that was taken alone:", listing(found))
+	}
+	var moved, set []int
+	first := len(earlier.Files()) - 600
+	for i, f := range earlier.Files()[first:] {
+		was, is := earlier.VersionOf(&f), later.VersionOf(&later.Files()[first+i])
+		if was.Settings != is.Settings {
+			set = append(set, i)
+		} else if was != is {
+			moved = append(moved, i)
+		}
+	}
+	if !slices.Equal(moved, []int{100, 101}) || !slices.Equal(set, []int{200, 300, 301}) {
+		t.Errorf("%v have moved on, and %v have other settings", moved, set)
 	}
 }
 

@@ -1,7 +1,5 @@
 package kernelstate
 
-import "hash/maphash"
-
 // A snapshot has read every descriptor and watch, so it also tells the maker of a copy what those are, and which have
 // changed. That part of it stays on its host.
 
@@ -14,28 +12,28 @@ type File struct {
 	Address     uint64
 	CloseOnExec bool
 
-	entry int
-	// packets changes whenever a TCP socket sends or receives one.
-	packets uint64
+	entry          int
+	isGiven, isTCP bool
+	// use changes with what a TCP socket has that is not compared, such as its windows.
+	use uint64
 }
 
 // Files returns the descriptors, in rising order. A snapshot that has been decoded has none.
 func (s *Snapshot) Files() []File { return s.files }
 
-// A Version tells whether a descriptor has changed between two snapshots that one process has taken.
+// A Version tells whether a descriptor has changed in a series of snapshots, each of which was taken with the one before.
 type Version struct {
 	// Settings stands for all that is compared while the process runs, which includes a connection's ends.
-	Settings uint64
-	// Progress stands for the rest, and for a connection's packets.
-	Progress uint64
+	Settings uint32
+	// The rest is for what changes as it runs.
+	progress uint32
+	use      uint64
 }
-
-var versionSeed = maphash.MakeSeed()
 
 // VersionOf takes one of the snapshot's own files.
 func (s *Snapshot) VersionOf(f *File) Version {
-	data := s.bytesOf(s.entries[f.entry])
-	return Version{maphash.Bytes(versionSeed, data[settledStream]), mix(maphash.Bytes(versionSeed, data[liveStream]), f.packets)}
+	versions := s.entries[f.entry].versions
+	return Version{versions[settledStream], versions[liveStream], f.use}
 }
 
 // An EpollWatch is a member of an epoll set.

@@ -47,14 +47,17 @@ func newPlan(c *compiler) (*plan, error) {
 }
 
 // write makes the entries, in the order of their keys.
-func (p *plan) write(w *walker, threads, areas []uint64, unchanged Unchanged) {
+func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
+	p := r.plan
+	w.earlier = earlier.entries
 	leader := w.value(threads[0], p.task.leader)
 	w.leader = object{leader, bytes.Clone(w.read(leader, p.thread.size))}
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
 	w.entry(Key{Class: Process}, p.process, leader)
 	p.writeThreads(w, threads)
 	p.writeAreas(w, areas)
-	p.writeDescriptors(w, unchanged)
+	r.writeDescriptors(w, earlier)
+	w.earlier = nil // Watches are not met in order.
 	for _, set := range w.epolls {
 		p.writeWatches(w, set)
 	}

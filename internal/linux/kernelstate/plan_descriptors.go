@@ -3,7 +3,9 @@ package kernelstate
 import (
 	"cmp"
 	"encoding/binary"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // listDescriptors reads the table of descriptors into the snapshot's files.
@@ -38,44 +40,86 @@ func (p *plan) listDescriptors(w *walker) {
 	}
 }
 
-func (p *plan) writeDescriptors(w *walker, unchanged Unchanged) {
-	p.listDescriptors(w)
-	var given []uint64
-	for _, f := range w.out.files {
+// writeDescriptors leaves alone the connections that are unchanged, and has helpers read the others if there are many.
+func (r *Reader) writeDescriptors(w *walker, earlier Earlier) {
+	r.plan.listDescriptors(w)
+	files, first := w.out.files, len(w.out.entries)
+	w.out.entries = append(w.out.entries, make([]entry, len(files))...)
+	var connections []*File
+	var given []int
+	for _, f := range files {
 		if slices.Contains(w.options.Given, f.FD) {
-			given = append(given, f.Address)
+			given = append(given, f.Original)
 		}
 	}
-	var earlier []File
-	if unchanged.Since != nil {
-		earlier = unchanged.Since.files
+	before := earlier.files
+	for i := range files {
+		f := &files[i]
+		f.entry, f.isGiven = first+i, slices.Contains(given, f.Original)
+		for len(before) > 0 && before[0].FD < f.FD {
+			before = before[1:]
+		}
+		switch {
+		case len(before) == 0 || !before[0].isTCP || !before[0].sameDescriptor(*f):
+		case earlier.Unchanged != nil && earlier.Unchanged(f.FD):
+			f.isTCP, f.use, w.out.entries[f.entry] = true, before[0].use, earlier.entries[before[0].entry]
+		default:
+			connections = append(connections, f)
+		}
 	}
-	for batch := range slices.Chunk(w.out.files, batchSize) {
-		var kept [batchSize]*File
-		unread := make([]uint64, 0, batchSize)
+	r.help(w, connections)
+	var rest []*File
+	for i := range files {
+		if w.out.entries[first+i].key.Class != Descriptor {
+			rest = append(rest, &files[i])
+		}
+	}
+	r.plan.describeFiles(w, rest, func(f *File, e entry) { w.out.entries[f.entry] = e })
+}
+
+// help writes the entries of some files on several threads. It passes over a file with an obstacle, or whose entry depends on
+// those before it.
+func (r *Reader) help(main *walker, files []*File) {
+	const leastShare, mostThreads = 128, 4
+	threads := min(len(files)/leastShare, runtime.GOMAXPROCS(0), mostThreads)
+	if threads < 2 {
+		return
+	}
+	var helpers sync.WaitGroup
+	for share := range slices.Chunk(files, (len(files)+threads-1)/threads) {
+		helpers.Go(func() {
+			notes := Snapshot{generation: main.out.generation}
+			_ = r.withWalker(&notes, main.options, func(w *walker) { // Without one, the files are left to the main walker.
+				w.leader, w.pidNamespace, w.pidLevel = main.leader, main.pidNamespace, main.pidLevel
+				w.earlier, w.identities, w.isHelper, w.needsOrder = main.earlier, main.identities, true, false
+				r.plan.describeFiles(w, share, func(f *File, e entry) {
+					// What was read for one file may be kept for the next, so nothing after a failure is trusted.
+					if !w.needsOrder && len(notes.obstacles) == 0 && len(w.epolls) == 0 {
+						main.out.entries[f.entry] = e
+					}
+				})
+			})
+		})
+	}
+	helpers.Wait()
+}
+
+// describeFiles passes the entries of some files to take.
+func (p *plan) describeFiles(w *walker, files []*File, take func(*File, entry)) {
+	var addresses [batchSize]uint64
+	for batch := range slices.Chunk(files, batchSize) {
 		for i, f := range batch {
-			for len(earlier) > 0 && earlier[0].FD < f.FD {
-				earlier = earlier[1:]
-			}
-			if len(earlier) > 0 && earlier[0].sameDescriptor(f) && unchanged.Has(f.FD) {
-				kept[i] = &earlier[0]
-			} else {
-				unread = append(unread, f.Address)
-			}
+			addresses[i] = f.Address
 		}
 		w.memory.release()
-		p.prefetchFiles(w, unread)
-		for i := range batch {
-			f := &batch[i]
-			f.entry, w.descriptor = len(w.out.entries), f
-			switch k := (Key{Class: Descriptor, Number: uint64(f.FD)}); {
-			case kept[i] != nil:
-				w.out.copyEntry(unchanged.Since, unchanged.Since.entries[kept[i].entry])
-			case slices.Contains(given, f.Address):
-				w.entry(k, p.given, f.Address)
-			default:
-				w.entry(k, p.descriptor, f.Address)
+		p.prefetchFiles(w, addresses[:len(batch)])
+		for _, f := range batch {
+			l := p.descriptor
+			if f.isGiven {
+				l = p.given
 			}
+			w.descriptor = f
+			take(f, w.describe(Key{Class: Descriptor, Number: uint64(f.FD)}, l, f.Address))
 		}
 	}
 }
@@ -112,8 +156,7 @@ func (w *walker) originalOf(file uint64) int {
 // for as long as any process has the file.
 func (p *plan) writeWatches(w *walker, set epollSet) {
 	const most = 1 << 21
-	var watches []EpollWatch
-	first := len(w.out.entries)
+	watches, entries := w.unsorted.watches[:0], w.unsorted.entries[:0]
 	for queue := []uint64{set.root - p.item.node.address(0)}; len(queue) > 0; {
 		batch := queue[:min(len(queue), batchSize)]
 		queue = queue[len(batch):]
@@ -125,7 +168,7 @@ func (p *plan) writeWatches(w *walker, set epollSet) {
 				Set: int(set.descriptor), FD: int(p.item.descriptor.in(raw)), Original: w.originalOf(p.item.file.in(raw)),
 				Events: uint32(p.item.events.in(raw)), Data: p.item.data.in(raw), Ready: p.item.ready.in(raw) != p.item.ready.address(item),
 			}
-			w.entry(Key{Watch, set.descriptor, uint64(w.watch.FD) << 32}, p.watch, item)
+			entries = append(entries, w.describe(Key{Watch, set.descriptor, uint64(w.watch.FD) << 32}, p.watch, item))
 			watches = append(watches, w.watch)
 			for _, branch := range [...]uint64{p.item.left.in(raw), p.item.right.in(raw)} {
 				if branch != 0 {
@@ -135,26 +178,28 @@ func (p *plan) writeWatches(w *walker, set epollSet) {
 		}
 		if len(watches) > most {
 			w.obstacle(Unreadable, "the set has millions of watches, or changed while it was read")
-			w.out.entries = w.out.entries[:first]
 			return
 		}
 	}
-	// The tree is ordered by the files' addresses, which differ between hosts.
-	order := make([]int32, len(watches))
-	for i := range order {
-		order[i] = int32(i)
+	// The tree is ordered by the files' addresses, which differ between hosts. Plain numbers sort several times as fast.
+	order := make([]uint64, len(watches))
+	for i, watch := range watches {
+		order[i] = uint64(uint32(watch.FD))<<32 | uint64(i)
 	}
-	slices.SortFunc(order, func(i, j int32) int {
-		a, b := &watches[i], &watches[j]
-		return cmp.Or(cmp.Compare(a.FD, b.FD), cmp.Compare(a.Original, b.Original))
-	})
-	sorted := w.out.entries[first:]
-	unsorted := slices.Clone(sorted)
-	for i, from := range order {
-		sorted[i] = unsorted[from]
-		if i > 0 && sorted[i-1].key.item>>32 == sorted[i].key.item>>32 {
-			sorted[i].key.item = sorted[i-1].key.item + 1
+	slices.Sort(order)
+	for len(order) > 0 {
+		reuses := 1
+		for reuses < len(order) && order[reuses]>>32 == order[0]>>32 {
+			reuses++
 		}
-		w.out.watches = append(w.out.watches, watches[from])
+		slices.SortFunc(order[:reuses], func(a, b uint64) int { return cmp.Compare(watches[uint32(a)].Original, watches[uint32(b)].Original) })
+		for reuse, from := range order[:reuses] {
+			e := entries[uint32(from)]
+			e.key.item += uint64(reuse)
+			w.out.entries, w.out.watches = append(w.out.entries, e), append(w.out.watches, watches[uint32(from)])
+		}
+		order = order[reuses:]
 	}
+	clear(entries)
+	w.unsorted.watches, w.unsorted.entries = watches, entries
 }

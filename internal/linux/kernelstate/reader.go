@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/cilium/ebpf"
@@ -100,7 +101,7 @@ func (r *Reader) withWalker(s *Snapshot, options Options, f func(*walker)) error
 	}
 	w.reset(s, options)
 	f(w)
-	w.out = nil
+	w.out, w.earlier, w.descriptor = nil, nil, nil
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -140,19 +141,25 @@ type Options struct {
 // Take fills a snapshot, reusing its memory. pid is in the caller's PID namespace. A snapshot of a running process is
 // not of one instant, and may differ from every state that the process was in. After an error the snapshot equals none.
 func (r *Reader) Take(pid int, s *Snapshot, options Options) error {
-	return r.Retake(pid, s, options, Unchanged{})
+	return r.Retake(pid, s, options, Earlier{})
 }
 
-// Unchanged names connections that the caller knows to be as they were in an earlier snapshot.
-type Unchanged struct {
-	Since *Snapshot
-	Has   func(fd int) bool
+// Earlier is another snapshot of the same process, by the same reader.
+type Earlier struct {
+	*Snapshot
+	// Unchanged, unless it is nil, names the connections that are not to be read again. It is for a process that has not run
+	// since, and that only the caller changes.
+	Unchanged func(fd int) bool
 }
 
-// Retake is Take for a process that has not run, and that only the caller changes. It does not read again what is unchanged.
-func (r *Reader) Retake(pid int, s *Snapshot, options Options, unchanged Unchanged) error {
+// Retake is Take with an earlier snapshot, which makes it faster and gives meaning to the files' versions.
+func (r *Reader) Retake(pid int, s *Snapshot, options Options, earlier Earlier) error {
+	if earlier.Snapshot == nil {
+		earlier.Snapshot = new(Snapshot)
+	}
 	*s = Snapshot{
-		entries: s.entries[:0], data: [streams][]byte{s.data[settledStream][:0], s.data[liveStream][:0]}, files: s.files[:0], watches: s.watches[:0],
+		generation: earlier.generation + 1, entries: slices.Grow(s.entries[:0], len(earlier.entries)),
+		files: slices.Grow(s.files[:0], len(earlier.files)), watches: slices.Grow(s.watches[:0], len(earlier.watches)),
 	}
 	if pid <= 0 { // The iterators would take that for every process.
 		return fmt.Errorf("%d is no process's id", pid)
@@ -169,7 +176,7 @@ func (r *Reader) Retake(pid int, s *Snapshot, options Options, unchanged Unchang
 	if len(threads) == 0 || len(areas) == 0 {
 		return ErrGone
 	}
-	if err := r.withWalker(s, options, func(w *walker) { r.plan.write(w, threads, areas, unchanged) }); err != nil {
+	if err := r.withWalker(s, options, func(w *walker) { r.write(w, threads, areas, earlier) }); err != nil {
 		return err
 	}
 	s.id, s.schema = rand.Uint64()|1, r.plan.schema

@@ -7,15 +7,13 @@ import (
 
 // A Snapshot is what the kernel held of a process. The zero value is ready for [Reader.Take].
 type Snapshot struct {
-	id      uint64 // random, so that changes are never applied to the wrong snapshot
-	schema  *schema
-	entries []entry // in the order of their keys
-	// data holds the entries' records. A record is its shape's index plus one, in a byte; its masked words; and then its
-	// links. A number or a text is a length and bytes. Children are records, and then a zero byte. An entry is children.
-	data      [streams][]byte
-	obstacles []Difference
-	files     []File
-	watches   []EpollWatch
+	id         uint64 // random, so that changes are never applied to the wrong snapshot
+	generation uint32 // one more than that of the earlier snapshot, if it was taken with one
+	schema     *schema
+	entries    []entry // in the order of their keys
+	obstacles  []Difference
+	files      []File
+	watches    []EpollWatch
 }
 
 // Obstacles returns what makes the process unequal to any other, such as an undeclared pointer. A dry run needs no
@@ -31,37 +29,27 @@ const (
 	streams
 )
 
+// An entry's bytes never change, so a later snapshot shares those that are the same.
 type entry struct {
-	key   Key
-	spans [streams]span
+	key Key
+	// data holds its records. A record is its shape's index plus one, in a byte; its masked words; and then its links.
+	// A number or a text is a length and bytes. Children are records, and then a zero byte. An entry is children.
+	data [streams][]byte
+	// versions are the generations of the snapshots in which each stream last changed.
+	versions [streams]uint32
 }
 
-type span struct{ from, to int }
+// An arena keeps many small pieces in few allocations.
+type arena struct{ free []byte }
 
-func (s *Snapshot) ends() [streams]int {
-	return [streams]int{len(s.data[settledStream]), len(s.data[liveStream])}
-}
-
-func (s *Snapshot) since(start [streams]int) (spans [streams]span) {
-	for in := range spans {
-		spans[in] = span{start[in], len(s.data[in])}
+func (a *arena) keep(piece []byte) []byte {
+	const chunk = 32 << 10
+	if len(piece) > len(a.free) {
+		a.free = make([]byte, max(chunk, len(piece)))
 	}
-	return spans
-}
-
-func (s *Snapshot) bytesOf(e entry) (data [streams][]byte) {
-	for in, at := range e.spans {
-		data[in] = s.data[in][at.from:at.to]
-	}
-	return data
-}
-
-func (s *Snapshot) copyEntry(from *Snapshot, e entry) {
-	start := s.ends()
-	for in, data := range from.bytesOf(e) {
-		s.data[in] = append(s.data[in], data...)
-	}
-	s.entries = append(s.entries, entry{e.key, s.since(start)})
+	kept := a.free[:len(piece):len(piece)]
+	a.free = a.free[copy(kept, piece):]
+	return kept
 }
 
 // A Key names an entry in terms that the process itself would use.

@@ -28,7 +28,7 @@ func BenchmarkFreeze(b *testing.B) {
 			s.stop()
 			var base, taken Snapshot
 			check(b, s.reader.Take(s.pid, &base, Options{}))
-			check(b, s.reader.Take(s.pid, &taken, Options{}))
+			check(b, s.reader.Retake(s.pid, &taken, Options{}, Earlier{Snapshot: &base}))
 			whole, changes := base.Encode(nil, nil), taken.Encode(nil, &base)
 			received, err := Decode(whole, nil)
 			check(b, err)
@@ -43,7 +43,7 @@ func BenchmarkFreeze(b *testing.B) {
 				})
 			}
 			b.Logf("%d bytes whole, of which the schema has %d; %d without a change", len(whole), len(base.schema.encoded), len(changes))
-			step("take", func() { check(b, s.reader.Take(s.pid, &taken, Options{})) })
+			step("take", func() { check(b, s.reader.Retake(s.pid, &taken, Options{}, Earlier{Snapshot: &base})) })
 			step("encode", func() { taken.Encode(nil, &base) })
 			step("decode", func() {
 				_, err := Decode(changes, received)

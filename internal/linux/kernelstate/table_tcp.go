@@ -85,7 +85,7 @@ var tcpTable = table{
 		carried("tsoffset", "It is relative to the host's clock. The timestamps that it gives must not go back."),
 		ignored("rx_opt.wscale_ok", "It matters only in the handshake, which has left the two scales."),
 		exceptBits("rx_opt.sack_ok", always(4), "TCP_DSACK_SEEN notes that the peer has reported a duplicate, which it will do again."),
-		derived("packets", "segs_in segs_out", "They only show whether a socket has been used since an earlier snapshot.", notePackets),
+		derived("use", "segs_in segs_out", "They only show whether a socket has been used since an earlier snapshot.", noteUse),
 		ignored("repair_queue", "It matters only in repair mode."),
 		ignored("af_specific", "It follows from the addresses."),
 		ignored("rx_opt.ts_recent_stamp rx_opt.ts_recent rx_opt.rcv_tsval rx_opt.rcv_tsecr rx_opt.saw_tstamp rx_opt.dsack rx_opt.num_sacks "+
@@ -112,10 +112,17 @@ var tcpTable = table{
 	},
 }
 
-func notePackets(s scope) link {
-	in, out := s.member("segs_in"), s.member("segs_out")
+// noteUse adds the options that share their members with the kernel's own tuning, and so are not compared.
+func noteUse(s scope) link {
+	var members []place
+	for name := range strings.FieldsSeq("segs_in segs_out window_clamp inet_conn.icsk_ack.pingpong " + inetPath + "sk.__sk_common.skc_incoming_cpu") {
+		members = append(members, s.member(name))
+	}
 	return link{number: func(w *walker, o object) uint64 {
-		w.descriptor.packets = in.in(o.raw)<<32 | out.in(o.raw)
+		w.descriptor.isTCP, w.descriptor.use = true, 0
+		for _, at := range members {
+			w.descriptor.use = mix(w.descriptor.use, at.in(o.raw))
+		}
 		return 0
 	}}
 }

@@ -28,15 +28,28 @@ type walker struct {
 	// pidNamespace is the process's own, and pidLevel is how deeply that is nested.
 	pidNamespace, pidLevel uint64
 
-	key  Key     // of the entry that is being written
-	path []*link // from that entry to what is being written
+	// earlier are the entries of the earlier snapshot, from about the one that is being written.
+	earlier []entry
+	arena   arena
+	// isHelper says that another walker has the identities, which this one may only read. needsOrder says that the entry then
+	// could not be written.
+	isHelper, needsOrder bool
+
+	key  Key             // of the entry that is being written
+	data [streams][]byte // of that entry, so far
+	path []*link         // from that entry to what is being written
 
 	identities map[uint64]uint64
-	records    map[sharedRecord][streams]span // of shared structures
+	records    map[sharedRecord][streams][]byte // of shared structures
 	texts      map[memo][]byte
 	paths      map[[2]uint64]resolvedPath
 	// epolls are the sets that descriptors have led to, whose watches are still to be written.
 	epolls []epollSet
+	// unsorted is room for the watches of one set.
+	unsorted struct {
+		watches []EpollWatch
+		entries []entry
+	}
 	// originals has the first descriptor of each open file.
 	originals map[uint64]int
 	// descriptor or watch is what the entry is of, if it is of such a thing.
@@ -54,15 +67,16 @@ type memo struct {
 
 func newWalker(m *memory) *walker {
 	return &walker{
-		memory: m, identities: map[uint64]uint64{}, originals: map[uint64]int{}, records: map[sharedRecord][streams]span{},
+		memory: m, identities: map[uint64]uint64{}, originals: map[uint64]int{}, records: map[sharedRecord][streams][]byte{},
 		texts: map[memo][]byte{}, paths: map[[2]uint64]resolvedPath{},
 	}
 }
 
 func (w *walker) reset(out *Snapshot, options Options) {
 	w.out, w.options, w.key, w.epolls = out, options, Key{}, w.epolls[:0]
+	w.earlier, w.arena, w.isHelper = nil, arena{}, false
 	w.memory.release()
-	clear(w.identities)
+	w.identities = map[uint64]uint64{} // A helper may have had another's.
 	clear(w.originals)
 	clear(w.records)
 	clear(w.texts)
@@ -152,6 +166,10 @@ func (w *walker) identity(address uint64) uint64 {
 		return 0
 	}
 	name, ok := w.identities[address]
+	if !ok && w.isHelper {
+		w.needsOrder = true
+		return 0
+	}
 	if !ok {
 		name = mix(mix(mix(0, uint64(w.key.Class)), w.key.Number), w.key.item)
 		for _, l := range w.path {
@@ -168,13 +186,29 @@ func mix(hash, word uint64) uint64 {
 	return hash ^ hash>>29
 }
 
-// entry writes the structure at an address as an entry.
+// entry adds the structure at an address to the snapshot.
 func (w *walker) entry(k Key, l *layout, address uint64) {
-	w.key = k
-	start := w.out.ends()
+	w.out.entries = append(w.out.entries, w.describe(k, l, address))
+}
+
+// describe returns the entry for the structure at an address. It shares what it can with an earlier snapshot, if keys rise
+// from one call to the next.
+func (w *walker) describe(k Key, l *layout, address uint64) entry {
+	w.key, w.data = k, [streams][]byte{w.data[settledStream][:0], w.data[liveStream][:0]}
 	w.child(l, address)
 	w.endChildren()
-	w.out.entries = append(w.out.entries, entry{k, w.out.since(start)})
+	for len(w.earlier) > 0 && w.earlier[0].key.compare(k) < 0 {
+		w.earlier = w.earlier[1:]
+	}
+	e := entry{key: k}
+	for in, data := range w.data {
+		if len(w.earlier) > 0 && w.earlier[0].key == k && bytes.Equal(w.earlier[0].data[in], data) {
+			e.data[in], e.versions[in] = w.earlier[0].data[in], w.earlier[0].versions[in]
+		} else {
+			e.data[in], e.versions[in] = w.arena.keep(data), w.out.generation
+		}
+	}
+	return e
 }
 
 // child writes the structure at an address, unless that is null.
@@ -191,21 +225,25 @@ func (w *walker) child(l *layout, address uint64) {
 		return
 	}
 	if known, ok := w.records[sharedRecord{uint64(l.index), address}]; ok {
-		for in, at := range known {
-			w.out.data[in] = append(w.out.data[in], w.out.data[in][at.from:at.to]...)
+		for in, data := range known {
+			w.data[in] = append(w.data[in], data...)
 		}
 		return
 	}
-	start := w.out.ends()
+	start := [streams]int{len(w.data[settledStream]), len(w.data[liveStream])}
 	w.record(l, address)
-	w.records[sharedRecord{uint64(l.index), address}] = w.out.since(start)
+	var written [streams][]byte
+	for in, data := range w.data {
+		written[in] = w.arena.keep(data[start[in]:])
+	}
+	w.records[sharedRecord{uint64(l.index), address}] = written
 }
 
-func (w *walker) endChildren() { w.out.data[settledStream] = append(w.out.data[settledStream], 0) }
+func (w *walker) endChildren() { w.data[settledStream] = append(w.data[settledStream], 0) }
 
 func (w *walker) record(l *layout, address uint64) {
 	o := object{address, w.read(address, l.size)}
-	data := &w.out.data
+	data := &w.data
 	data[settledStream] = append(data[settledStream], byte(l.index+1))
 	for in, words := range l.words {
 		start := len(data[in])

@@ -26,6 +26,7 @@ const (
 type observation struct {
 	done     chan struct{}
 	snapshot kernelstate.Snapshot
+	earlier  *kernelstate.Snapshot
 	options  kernelstate.Options
 	err      error
 	// nextAt is when another is due.
@@ -45,6 +46,9 @@ func (k *observerKind) send(s *Source) error {
 		return nil
 	}
 	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams(), Contained: s.options.Contained}}
+	if k.last != nil {
+		o.earlier, k.last.earlier = &k.last.snapshot, nil
+	}
 	s.observation, k.last = o, o
 	go func(frozen bool) {
 		defer close(o.done)
@@ -63,7 +67,7 @@ func (o *observation) take(reader *kernelstate.Reader, pid int, frozen bool) err
 	const looks = 3
 	var lasting []kernelstate.Difference
 	for look := range looks {
-		if err := reader.Take(pid, &o.snapshot, o.options); err != nil {
+		if err := reader.Retake(pid, &o.snapshot, o.options, kernelstate.Earlier{Snapshot: o.earlier}); err != nil {
 			return refuse("%v", err)
 		}
 		found := slices.Clone(o.snapshot.Obstacles())
@@ -146,8 +150,8 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	}
 	// Nothing but the mover changes a connection of the standby's. If its keep-alive timer has fired, the source's has too.
 	k.own, k.spare = k.spare, k.own
-	unchanged := kernelstate.Unchanged{Since: &k.spare, Has: func(fd int) bool { return t.connections[fd] && !t.changed[fd] }}
-	if err := t.engine.states.Retake(t.pid, &k.own, m.Options, unchanged); err != nil {
+	earlier := kernelstate.Earlier{Snapshot: &k.spare, Unchanged: func(fd int) bool { return t.connections[fd] && !t.changed[fd] }}
+	if err := t.engine.states.Retake(t.pid, &k.own, m.Options, earlier); err != nil {
 		return refuse("%v", err)
 	}
 	if t.frozen {
