@@ -53,6 +53,8 @@ type connection struct {
 	Options []socketOption
 	// ShutForReading says that the program has done that itself, and EndWasRead that it has been told of the peer's close.
 	ShutForReading, EndWasRead bool
+	// ResetWasRead says that the program has been told of a reset.
+	ResetWasRead bool
 
 	// isPlain is known only at the source.
 	isPlain bool
@@ -92,6 +94,7 @@ func (c *connection) readState(s *Source, r *fileRecord) (err error) {
 	if err == nil && s.frozen {
 		err = checkConnection(r)
 		c.ShutForReading = socket.Shutdown&shutForReading != 0 && !state.PeerClosed && !state.Reset
+		c.ResetWasRead = state.Reset && socket.Error == 0
 		c.EndWasRead = state.PeerClosed && !state.Reset && socket.Connection.Read == socket.Connection.Received
 	}
 	c.State = state.Append(make([]byte, 0, 128))
@@ -166,8 +169,9 @@ func dumpConnection(s *Source, r *fileRecord) (state tcprepair.Socket, err error
 		return state, refuse("descriptor %d: %v", r.FD, err)
 	}
 	state.Options = r.Socket.Options.forRepair()
-	if state.Reset && r.Socket.Error == uint64(unix.EPIPE) { // A reset gives that error once the peer has closed.
-		state.PeerClosed = true
+	const peerHasClosed = 1 << 1 // This is SOCK_DONE. No call shows it, nor a reset of which the program has been told.
+	if hasClosed := r.Socket.Options.Flags&peerHasClosed != 0; state.Reset || state.Finished && state.PeerClosed && !hasClosed {
+		state.Reset, state.PeerClosed, state.Closed, state.Finished = true, hasClosed, false, false
 	}
 	return state, nil
 }
@@ -248,6 +252,10 @@ func (c *connection) complete(own int) error {
 		if err := unix.Shutdown(own, unix.SHUT_RD); err != nil {
 			return os.NewSyscallError("shutdown", err)
 		}
+	}
+	if c.ResetWasRead {
+		_, err := unix.GetsockoptInt(own, unix.SOL_SOCKET, unix.SO_ERROR)
+		return os.NewSyscallError("getsockopt", err)
 	}
 	if c.EndWasRead {
 		_, _, err := unix.Recvfrom(own, make([]byte, 1), unix.MSG_DONTWAIT)

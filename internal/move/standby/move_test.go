@@ -37,6 +37,8 @@ func (k *task) mustRefuse(text string) {
 	}
 }
 
+// The first prototype lost eleven of these in silence: uid, chroot, landlock, mdwe, mseal, thp-off, cpu-timer, semaphore,
+// pipe-size, socketpair and user-timeout. Package kernelstate's tests show that the witness alone would find each.
 func TestEachKindIsCarriedOrRefused(t *testing.T) {
 	program := compile(t, "kinds")
 	for _, row := range []struct{ kind, shows, refusal string }{
@@ -223,12 +225,8 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 func TestChurnLosesNothing(t *testing.T) {
-	seed := rand.Uint32()
-	if given, err := strconv.ParseUint(os.Getenv("SEED"), 10, 32); err == nil {
-		seed = uint32(given)
-	}
-	t.Logf("SEED=%d", seed)
-	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	seed := seedOf(t)
+	random := rand.New(rand.NewPCG(seed, 0))
 	k := start(t, compile(t, "churn"), fmt.Sprint(seed))
 	k.beforeRelease = k.compareMemory
 	k.ask()
@@ -278,8 +276,12 @@ func TestAnotherVDSOIsRefused(t *testing.T) {
 	}
 }
 
-// TestMain also serves as a mover that kills itself, after so many writes in the freeze.
+// TestMain also serves as a mover: the random test's, or one that kills itself after so many writes in the freeze.
 func TestMain(m *testing.M) {
+	if part := os.Getenv(moverVariable); part != "" {
+		serveAsMover(part)
+		return
+	}
 	pid, err := strconv.Atoi(os.Getenv("STANDBY_TEST_SOURCE"))
 	if err != nil {
 		check(unix.CloseRange(3, 1<<20, unix.CLOSE_RANGE_CLOEXEC)) // A task must not inherit what the tests have.
@@ -318,11 +320,21 @@ func TestAMoverThatIsKilledInTheFreezeLeavesTheSourceRunning(t *testing.T) {
 // BenchmarkFreeze reports the time from the stop of the source until the standby has been let go. Both ends share this
 // machine, and the agents' part of a move is not counted.
 func BenchmarkFreeze(b *testing.B) {
-	redis := func(connections int) func(*testing.B) {
+	// A busy connection is used between the last round and the freeze.
+	redis := func(connections, busy int) func(*testing.B) {
 		return func(b *testing.B) {
-			k := start(b, must(exec.LookPath("redis-server")), "--port", "7000", "--save", "", "--logfile", "/dev/null")
+			k := start(b, must(exec.LookPath("redis-server")), "--port", "7000", "--protected-mode", "no", "--maxclients", "10100", "--save", "", "--logfile", "/dev/null")
 			for range connections - 1 {
 				check(k.dial())
+			}
+			k.source.BeforeRepair = func() error { return nil }
+			k.beforeFreeze = func() {
+				for _, client := range k.clients[:busy] {
+					check(client.SetDeadline(time.Now().Add(eventTimeout)))
+					must(client.WriteString("PING\r\n"))
+					must(io.ReadFull(client, make([]byte, len("+PONG\r\n"))))
+					check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_QUICKACK, 1))
+				}
 			}
 			measureFreeze(b, k, func() {
 				k.count++
@@ -332,8 +344,11 @@ func BenchmarkFreeze(b *testing.B) {
 			})
 		}
 	}
-	b.Run("redis", redis(1))
-	b.Run("redis-1000-connections", redis(1000))
+	b.Run("redis", redis(1, 0))
+	b.Run("redis-1000-connections", redis(1000, 0))
+	b.Run("redis-1000-busy-connections", redis(1000, 1000))
+	b.Run("redis-10000-connections", redis(10_000, 0))
+	b.Run("redis-10000-busy-connections", redis(10_000, 10_000))
 	b.Run("jvm-200-threads", func(b *testing.B) {
 		// Both copies share /tmp here, so the source's lock on its counters' file would keep the standby from that.
 		k := start(b, must(exec.LookPath("java")), "-Xmx256m", "-XX:-UsePerfData", must(os.Getwd())+"/testdata/Counter.java")

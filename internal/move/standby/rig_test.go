@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,13 +21,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/linux/peek"
-	"perch.example/perch/mover/tcprepair"
 )
 
 // eventTimeout only ends a test that has already failed.
@@ -53,14 +52,14 @@ func eventually(t testing.TB, what string, happened func() bool) {
 	}
 }
 
-// A task is process 1 of its own PID, network and time namespaces. Its clients are on its loopback device, and go with it
-// by tcprepair. So every move has a new host, whose clock differs, and no agent is needed.
+// A task is process 1 of its own PID, IPC, network and time namespaces. So every move has a new host, whose clock differs.
 type task struct {
 	testing.TB
 	engine  *Engine
 	dir     string
 	pid     int
-	network netns.NsHandle
+	network *network
+	host    *host
 	clients []*os.File
 	count   int
 
@@ -74,7 +73,7 @@ type task struct {
 	link          func(io.Writer) io.Writer
 	beforeFreeze  func()
 	beforeRelease func(standby int)
-	// whileStopped comes between the source's stop and its last round.
+	// whileStopped comes between the source's stop and the hold on its packets.
 	whileStopped func()
 	abort        bool
 	lastFreeze   time.Duration
@@ -95,21 +94,6 @@ func compile(t testing.TB, name string) string {
 	return program
 }
 
-func newNetwork() (network netns.NsHandle) {
-	check(spare.Thread(func() error {
-		network = must(netns.New())
-		return netlink.LinkSetUp(must(netlink.LinkByName("lo")))
-	}))
-	return network
-}
-
-func inNetwork(network netns.NsHandle, f func() error) error {
-	return spare.Thread(func() error {
-		check(netns.Set(network))
-		return f()
-	})
-}
-
 func start(t testing.TB, words ...string) *task {
 	return startUnder(t, func(*syscall.ProcAttr) {}, words...)
 }
@@ -117,11 +101,13 @@ func start(t testing.TB, words ...string) *task {
 func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) *task {
 	needRoot(t)
 	k := &task{TB: t, runtime: runtime, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
+	k.host = k.network.newHost()
+	k.network.connect(k.host)
 	check(os.WriteFile(k.dir+"/locked", nil, 0o600))
 	null, log := must(os.Open("/dev/null")), must(os.Create(k.dir+"/log"))
 	defer null.Close()
 	defer log.Close()
-	check(inNetwork(k.network, func() (err error) {
+	check(k.host.inside(func() (err error) {
 		check(Identity{Clocks: Clocks{1000 * time.Hour, 2000 * time.Hour}}.UnshareClocks())
 		how := &syscall.ProcAttr{
 			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWIPC},
@@ -131,10 +117,11 @@ func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) 
 		return err
 	}))
 	t.Cleanup(func() {
-		check(unix.Kill(k.pid, unix.SIGKILL))
+		_ = unix.Kill(k.pid, unix.SIGKILL) // It may have failed, and another process may have reaped it.
 		reap(k.pid)
 		k.closeClients()
-		k.network.Close()
+		k.host.close()
+		k.network.clients.close()
 		if text := must(os.ReadFile(k.dir + "/log")); t.Failed() {
 			t.Logf("the task wrote: %s", text)
 		}
@@ -160,16 +147,11 @@ func (k *task) closeClients() {
 }
 
 func (k *task) dial() error {
-	return inNetwork(k.network, func() error {
-		fd := must(unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
-		if err := unix.Connect(fd, &unix.SockaddrInet6{Addr: [16]byte{15: 1}, Port: 7000}); err != nil {
-			closeDescriptor(fd)
-			return err
-		}
-		check(unix.SetNonblock(fd, true))
-		k.clients = append(k.clients, os.NewFile(uintptr(fd), "client"))
-		return nil
-	})
+	client, err := k.network.dial(netip.AddrPortFrom(task6, 7000))
+	if err == nil {
+		k.clients = append(k.clients, client)
+	}
+	return err
 }
 
 func descriptorOf(f *os.File) (fd int) {
@@ -177,7 +159,7 @@ func descriptorOf(f *os.File) (fd int) {
 	return fd
 }
 
-// exchange sends a line, and returns the answer once each end has acknowledged everything.
+// exchange sends a line, and returns the answer once the task knows that to have arrived.
 func (k *task) exchange(client *os.File, line string) string {
 	k.Helper()
 	check(client.SetDeadline(time.Now().Add(eventTimeout)))
@@ -187,13 +169,12 @@ func (k *task) exchange(client *os.File, line string) string {
 		k.Fatalf("read the task's answer: %v", err)
 	}
 	check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_QUICKACK, 1))
+	port := must(unix.Getsockname(descriptorOf(client))).(*unix.SockaddrInet6).Port
 	eventually(k, "the answer is acknowledged", func() bool {
-		for _, r := range must(peek.OfProcess[fileRecord](k.engine.files, k.pid)) {
-			if claimsConnection(&r) && r.Socket.State == unix.BPF_TCP_ESTABLISHED && !r.Socket.isPlain() {
-				return false
-			}
-		}
-		return true
+		return !slices.ContainsFunc(must(peek.OfProcess[fileRecord](k.engine.files, k.pid)), func(r fileRecord) bool {
+			_, remote := r.Socket.ends()
+			return claimsConnection(&r) && remote == netip.AddrPortFrom(client6, uint16(port)) && !r.Socket.isPlain()
+		})
 	})
 	return strings.TrimSpace(answer)
 }
@@ -254,9 +235,9 @@ func socketPair() (from, to *net.UnixConn) {
 	return connect(ends[0]), connect(ends[1])
 }
 
-func (k *task) launcher(network netns.NsHandle) Launcher {
+func (k *task) launcher(namespace netns.NsHandle) Launcher {
 	return func(id Identity) (int, error) {
-		check(netns.Set(network))
+		check(netns.Set(namespace))
 		if k.prepare != nil {
 			check(k.prepare())
 		}
@@ -269,13 +250,16 @@ func (k *task) launcher(network netns.NsHandle) Launcher {
 
 // move returns the failures of both ends, after which the task is where it was.
 func (k *task) move() error {
-	network := newNetwork()
-	defer func() { network.Close() }()
+	other := k.network.newHost()
+	defer func() {
+		k.network.connect(k.host)
+		other.close()
+	}()
 	from, to := socketPair()
 	agents := &pipeline{from: from, to: to}
 	var standby *Standby
 	received := make(chan error)
-	k.target.Launch = k.launcher(network)
+	k.target.Launch = k.launcher(other.namespace)
 	go func() {
 		var err error
 		standby, err = k.engine.Receive(agents, k.target)
@@ -312,6 +296,7 @@ func (k *task) move() error {
 		k.whileStopped()
 	}
 	if err == nil {
+		k.network.hold()
 		err = source.Freeze()
 	}
 	to.Close()
@@ -325,27 +310,15 @@ func (k *task) move() error {
 	if k.abort {
 		return standby.Discard()
 	}
-	k.moveClients(network)
 	check(source.Kill())
 	began = time.Now()
 	check(standby.Release())
 	k.lastFreeze += time.Since(began)
+	k.network.connect(other)
 	source.Close()
 	reap(k.pid)
-	k.pid, k.network, network = standby.PID(), network, k.network
+	k.pid, k.host, other = standby.PID(), other, k.host
 	return nil
-}
-
-func (k *task) moveClients(network netns.NsHandle) {
-	check(inNetwork(network, func() error {
-		for i, client := range k.clients {
-			socket := must(tcprepair.Dump(descriptorOf(client)))
-			check(unix.SetsockoptInt(descriptorOf(client), unix.SOL_TCP, unix.TCP_REPAIR, 1))
-			client.Close()
-			k.clients[i] = os.NewFile(uintptr(must(socket.Restore())), "client")
-		}
-		return nil
-	}))
 }
 
 // compareMemory compares every byte that the two stopped copies can read, but for the kernel's fields of rseq areas.
