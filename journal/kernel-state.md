@@ -2,7 +2,7 @@
 
 **The problem.** The standby prototype listed the state that it carried, and read that list back. A check then found eleven things that it lost without a word,
 among them a dropped uid, a `chroot` and Landlock. A list cannot find what is not on it. `internal/linux/kernelstate` turns the rule round: every member that the
-running kernel's BTF describes is compared, unless a table gives a reason not to. Nothing calls it yet; it is for the standby engine.
+running kernel's BTF describes is compared, unless a table gives a reason not to. The standby engine makes this comparison in every move (`standby/witness.go`), and no caller can leave it out.
 
 ## Decisions
 
@@ -18,13 +18,48 @@ running kernel's BTF describes is compared, unless a table gives a reason not to
 | Security blobs | Offsets follow from `lsm_list_modules` and each module's structure. `Open` proves them by putting a spare thread in a Landlock domain. | The kernel's `*_blob_sizes`, which are not in kallsyms without `CONFIG_KALLSYMS_ALL`. |
 
 A misspelt name in a table declares nothing, so it causes a difference and never hides one. The danger is a wrong reason, or a wrong bit in a mask:
-flags are macros, which BTF lacks. The masks were written from memory of the kernel's headers and from `internal/linux/hidden`, and only the tests' rows check them.
+flags are macros, which BTF lacks. The masks were first written from memory, and have since been checked: see "The masks".
 
 ## What went wrong
 
 - The iterator over areas, aimed at one thread of a stopped process, never ended: it starts again after its last area. The first test read gigabytes for ten minutes. Aimed at the process, it ends.
 - A structure of one member takes its holder's name, so that `atomic_t` and a plain number match across kernels. That left `signalfd_ctx`'s member, and 6.12's Landlock domain, with no name. Listing what each kernel would compare showed it.
 - The mask of `signal_struct.flags` had `SIGNAL_GROUP_EXIT` (4) for `SIGNAL_STOP_CONTINUED` (2). No row showed it; a move by CRIU did. Check every mask against the headers.
+
+## The masks
+
+Each was compared with the headers of Debian's Linux 6.12.124, and with the later patches that renumber `TIF_`, `MMF_` and `FMODE_`. The headers of 7.3 itself were not at hand, so bits that changed after 6.18 rest on the tests' rows.
+
+| Mask | Found |
+|---|---|
+| `FMODE_BACKING` | **Wrong.** The table had bit 25 before 6.14, but later releases of 6.12 have it at 24. A container's mapped files would have had their layers' names there. The release no longer decides: the file must have either bit, and lie on a mount that no namespace has. |
+| `MMF_HUGE_ZERO_FOLIO` | **Lacking.** It moved from bit 23 to 18 in 6.18, so a process that had read an unwritten huge page was refused. |
+| `PF_`, `TIF_`, `SYSCALL_WORK_`, the other `MMF_` and `FMODE_`, `VM_`, `SIGNAL_`, `SOCK_`, `FL_SLEEP`, `TCP_NAGLE_PUSH`, `PIPE_BUF_FLAG_PACKET`, the flow label, `LSM_ID_` | Right. |
+
+Both faults gave a needless refusal, and neither hid a difference.
+
+## In the engine
+
+**The freeze decides, and the rounds only warn.** In a round the standby lacks what the kinds set last, and the source changes under the reader. So a round refuses only an obstacle that three snapshots in a row have, or a difference that two rounds have in a member which no kind sets (`mendedMembers`). A mistake there costs a freeze or a fallback, and never safety.
+The first two rounds are compared. Later ones are compared only as often as takes a twentieth of the time, since a task may wait minutes for its turn.
+
+The source's snapshot is taken on another thread while the pages are sent. It must end before any descriptor is read: a test once saw a socket in the repair mode that the engine had just turned on.
+
+This is what the comparison found, once it was on.
+
+| Difference | What was done |
+|---|---|
+| A pipe's second end had `O_LARGEFILE` | Mended. Both ends of one call are kept. |
+| A JVM's lock on its counters, which only the mapping holds | **It had been lost in silence.** Mended. |
+| An area that had become one in the source stayed two in the standby | **It had been lost in silence,** and `mremap` would have failed. Mended. |
+| Keep-alive times were set where the source followed the host | Mended. It refused every memcached. See [standby-connections.md](standby-connections.md). |
+| A thread's chosen slice | Mended. |
+| The seccomp filter of one container differed from start to start | The order in which it tests for architectures varies, probably since runc takes them from a map. The digest is now of the paths that each of the two possible architectures takes. A random test runs filters that have one digest, and compares their verdicts. |
+| The namespaces that a container shares with its parent | Not compared for a container, since the runtime's helpers come and go. A program's still are, but for its clocks. |
+| The runtime's streams | Only their flags, owner, locks and duplicates are compared. |
+| `f_cred` | Only a socket's ids, and all of it for files of `/proc`, `/sys` and cgroups. An opener with a wider bound on its capabilities than the task's was CRIU, and is passed over. So a standby gives such a file the task's credentials back. |
+| A thread's processors | Left to the engine, since each host gives a thread its own unless it has chosen. |
+| `TIF_SINGLESTEP`, `MM_CONTEXT_LOCK_LAM`, `SS_DISABLE`, `TCP_DSACK_SEEN`, ECN's bits, an accepted socket's inheritance, CRIU's unused group of a port, a timerfd's count | Declared, each with its reason. |
 
 ## Cost
 
@@ -105,7 +140,6 @@ The tables resolve against Debian's 6.12.117. In a guest of it under emulation, 
 - **Namespaces' contents** are not compared: mounts, the host name, routes, System V objects. Only who shares which namespace is, the parent included. Today's checks must stay.
 - **Sharing with other processes** is not seen, since counts of references are left out. Trees need identities across snapshots. A process with children is refused.
 - `Carried()` lists what the engine must check itself: registers, pages, guard markers, queued data, TCP's windows and timestamps, epoll's ready list and all deadlines.
-- `TCP_WINDOW_CLAMP`, `TCP_QUICKACK` and `SO_INCOMING_CPU` share their members with the kernel's own tuning, and are not seen. Nor are `F_NOTIFY` and `F_SET_RW_HINT`, which live in the inode.
+- `TCP_WINDOW_CLAMP`, `TCP_QUICKACK` and `SO_INCOMING_CPU` share their members with the kernel's own tuning, and are not compared, though the engine carries them. Nor are `F_NOTIFY` and `F_SET_RW_HINT`, which live in the inode.
 - Memfds, shared anonymous memory, deleted files, inotify, netlink, pidfds, terminals, leases, files on FUSE, a Landlock domain and a label under an SELinux policy are refused, not compared.
-- A file's `f_cred` is compared. A standby that opens, after dropping root, what its source opened before will differ.
 - No independent reader has yet tried to break the reasons in the tables.
