@@ -180,6 +180,7 @@ func (s *Socket) fill(c *calls, give func([]byte) error) {
 		c.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, roomy)
 	}
 	next, w := s.ReceiveSeq+uint32(len(s.Unread)), s.Window
+	w.MaxSend = max(w.MaxSend, w.Send) // A socket in use may have been read between the changes of the two.
 	owesAck := w.ReceiveFrom != next
 	if segment.Before(next, w.ReceiveFrom) { // it has acknowledged a FIN that has yet to be given
 		w.ReceiveFrom, w.Receive = next, w.Receive+1

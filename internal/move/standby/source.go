@@ -286,8 +286,11 @@ func resolve(pid int, link string) (string, error) {
 		return "", err
 	}
 	named, err := os.Stat(procPath(pid, "root%s", path))
-	if err != nil || !os.SameFile(open, named) {
-		return "", refuse("no path leads to %s", path)
+	if err == nil && os.SameFile(open, named) {
+		return path, nil
 	}
-	return path, nil
+	if now, err := os.Readlink(link); err == nil && now != path { // A running process has changed its directory.
+		return resolve(pid, link)
+	}
+	return "", refuse("no path leads to %s", path)
 }
