@@ -212,3 +212,8 @@ with the sender's limit, and CRIU sends from inside the program. Other jobs are 
 `TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight` then reproduced it, with 24 descriptors in flight and a soft limit of 12. The soft limit is now raised to 16,384 for the dump. A low *hard* limit, as in the first test, can be raised only with `CAP_SYS_RESOURCE`; without it the move may abort, and the program runs on.
 
 **Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four. Only a build with cgo calls that, and the packages are built without.
+
+## TestCRIUMovesADownloadAtBothEnds
+
+On a processor with protection keys it failed about one run in four, with "the restored thread has other vector registers". That was a false refusal by the product. The test's shell runs `sleep` a hundred times a second, so a freeze often stops a process at the end of its `execve`.
+Until such a thread has run, `ptrace` shows its `PKRU` as zero, though it has the default, `0x55555554`. CRIU's dump makes it run, so the copy was right and the source's sum was wrong. Such a thread is no longer compared. The test is unchanged.

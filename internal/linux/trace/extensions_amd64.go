@@ -56,10 +56,12 @@ func run(tid int, instructions code) error {
 	})
 }
 
-// VectorSum returns a zero Sum for a 32-bit thread, some of whose registers a signal frame converts.
+// VectorSum returns a zero Sum for a 32-bit thread, some of whose registers a signal frame converts. So it does for one
+// that has yet to run after an exec, whose rights to protection keys Linux shows as zero until then.
 func (c Context) VectorSum() VectorSum {
 	const extendedAt = 576 // after the legacy area and the header, which says only how the rest was saved
-	if c.Regs.Cs != longMode {
+	hasExecuted := (c.Regs.Orig_rax == unix.SYS_EXECVE || c.Regs.Orig_rax == unix.SYS_EXECVEAT) && c.Regs.Rax == 0
+	if c.Regs.Cs != longMode || hasExecuted {
 		return VectorSum{}
 	}
 	all := append(slices.Clip(c.Vectors), make([]byte, max(extendedAt-len(c.Vectors), 0))...)

@@ -77,3 +77,15 @@ func BenchmarkVectorSums(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(100*b.N), "µs/thread")
 }
+
+func TestAThreadThatHasYetToRunAfterAnExecContradictsNoCopy(t *testing.T) {
+	source := Context{Regs: unix.PtraceRegs{Cs: longMode, Rsp: 1 << 20, Orig_rax: unix.SYS_EXECVE}}
+	copied := Context{Regs: unix.PtraceRegs{Cs: longMode, Rsp: 1 << 20}, Vectors: append(make([]byte, 2688), 0x54, 0x55, 0x55, 0x55)}
+	if copied.VectorSum().Contradicts(source.VectorSum()) {
+		t.Error("the default rights to protection keys count as a change")
+	}
+	source.Regs.Rax = ^uint64(unix.ENOENT - 1)
+	if !copied.VectorSum().Contradicts(source.VectorSum()) {
+		t.Error("a thread whose exec has failed is not compared")
+	}
+}
