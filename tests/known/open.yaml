@@ -27,7 +27,7 @@ bugs:
   - name: move-from-0-6-swells-forked-workers
     kind: lost data
     text: >-
-      In a move from a host of 0.6, some forked workers each get a copy of memory that they shared, and may later be killed at their limit. Upgrade the source's agent first, or move them cold.
+      In a move from a host of 0.6, some forked workers each get a copy of memory that they shared, and may later be killed at their limit. So can those of a program that 0.6 started, in its first move. Upgrade the source's agent and start such a program again, or move them cold.
     scripts: [move-from-0-6-swells-forked-workers]
   - name: agents-stop-fails-a-probe-that-may-fail-only-once
     kind: lost data
