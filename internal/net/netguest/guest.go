@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,8 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 			if late {
 				g.tap.Late(g.waitingHeaders)
 				g.outbox = g.tap.Lead(g.outbox)
+			} else {
+				g.dropRepeats()
 			}
 			stamp.At("agent: thaw")
 			g.tap.Thaw()
@@ -222,6 +225,27 @@ func (g *guest) flow(now time.Time) {
 	if g.dropWaiting(); g.device != nil {
 		g.device.start()
 	}
+}
+
+// dropRepeats removes the waiting segments that say only what an earlier one does. Each connection that timed out in the
+// freeze has sent some, and each would cost as much as a request and draw an acknowledgement of its own.
+func (g *guest) dropRepeats() {
+	type segmentKey struct {
+		from   addr.ID
+		length int
+		header string // any outsider's address, and TCP's header as far as its flags
+	}
+	seen := map[segmentKey]bool{}
+	g.waiting = slices.DeleteFunc(g.waiting, func(p waitingPacket) bool {
+		if !wire.NeedsAck(p.payload) {
+			return false
+		}
+		_, start := keptOf(p.payload)
+		key := segmentKey{p.from, len(p.payload), string(p.payload[keptHeader : start+atWindow])}
+		repeat := seen[key]
+		seen[key] = true
+		return repeat
+	})
 }
 
 func (g *guest) dropWaiting() {

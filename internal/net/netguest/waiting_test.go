@@ -1,8 +1,12 @@
 package netguest
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
@@ -39,5 +43,22 @@ func TestWakingTasksShareTheHostsRoom(t *testing.T) {
 	}
 	if *room != whole {
 		t.Errorf("%d of %d bytes are free again", *room, whole)
+	}
+}
+
+func TestRepeatsOfAFreezeAreDeliveredOnce(t *testing.T) {
+	segment := func(seq, ack byte, data string) []byte {
+		header := [keptHeader + atOptions]byte{keptNextHeader: unix.IPPROTO_TCP, keptHeader + atDataOffset: 5 << 4, keptHeader + atFlags: bitACK}
+		header[keptHeader+atSequence], header[keptHeader+atAck] = seq, ack
+		return append(header[:], data...)
+	}
+	datagram := udpPayload(outsider, self.Addr(), wire.Inward)
+	news := []waitingPacket{
+		{peer, segment(1, 1, "a")}, {peer, segment(2, 1, "b")}, {peer, segment(1, 1, "ab")}, {peer, segment(1, 2, "a")}, {peer + 1, segment(1, 1, "a")},
+		{peer, segment(3, 1, "")}, {peer, segment(3, 1, "")}, {peer, datagram}, {peer, datagram},
+	}
+	g := &guest{waiting: slices.Concat(news, news[:5])}
+	if g.dropRepeats(); !reflect.DeepEqual(g.waiting, news) {
+		t.Errorf("these wait: %v", g.waiting)
 	}
 }
