@@ -85,3 +85,17 @@ func TestABusyHostKeepsWorkingThroughASurge(t *testing.T) {
 		})
 	}
 }
+
+func TestABusyHostCatchesUpAfterAPause(t *testing.T) {
+	t.Parallel()
+	directOnce(t, 1, small, func(s stage) {
+		c := s.crowdOf(10, 1200)
+		c.offer(0.8, time.Second)
+		s.a.pause()
+		c.offer(0.8, time.Second)
+		s.a.unpause()
+		_, longest := c.offer(0.8, 6*time.Second)
+		s.expect(longest <= resumeWithin, "a message waits for %v", longest)
+		c.expectCalm()
+	})
+}

@@ -194,3 +194,98 @@ func TestNoCopyFollowsAPacketThatIsInALateHostsQueue(t *testing.T) {
 		t.Errorf("a task that has had no answer yet is told of a delay of %v", delay)
 	}
 }
+
+// streamSegment returns a stream's packet with one segment, which may be a retransmission.
+func streamSegment(seq byte, again bool, text string) string {
+	first := byte(0x0a)
+	if again {
+		first |= 0x20
+	}
+	return string([]byte{first, 1, 1, 0, 0, 0, 0, seq}) + text
+}
+
+func TestAStreamsRepeatEndsAtTheHostThatStillHasItsOriginal(t *testing.T) {
+	r := trustingRig(t)
+	r.slowDown(hostA, 700*time.Millisecond)
+	r.say(streamSegment(1, false, "first"))
+	r.run(200 * time.Millisecond)
+	r.say(streamSegment(1, true, "first"))
+	r.say(streamSegment(0, true, "earlier")) // whose acknowledgement was lost
+	r.run(2 * time.Second)
+	if first, earlier := r.heard(mover, "first"), r.heard(mover, "earlier"); first != 1 || earlier != 1 {
+		t.Errorf("the segment came %d times, and the earlier one %d", first, earlier)
+	}
+}
+
+// startOnC starts a task beside the peer.
+func (r *rig) startOnC(id addr.ID) *Port {
+	r.order(hostC, wire.Order{Op: wire.OpStart, Task: addr.Mapping{ID: id, Locator: hostC, Version: 12, Epoch: 1}})
+	return r.hosts[hostC].guests[id].port
+}
+
+func TestPairsTakeTurnsToProbeASilentHost(t *testing.T) {
+	const pairs = 50
+	r, direct := trustingRig(t), 0
+	r.watch(func(_, to addr.Locator, _ *wire.Data) bool {
+		if to == hostA {
+			direct++
+		}
+		return true
+	})
+	for id := range addr.ID(pairs) {
+		r.startOnC(100+id).Send(r.now, mover.ID, []byte(segment("request")))
+	}
+	r.run(200 * time.Millisecond)
+	for id := range addr.ID(pairs) {
+		r.hosts[hostC].guests[100+id].port.Send(r.now, mover.ID, []byte(segment("request")))
+	}
+	r.run(100 * time.Millisecond)
+	if copies := direct - pairs; copies == 0 || copies > 10 {
+		t.Errorf("the host was sent %d copies", copies)
+	}
+}
+
+func TestWhatALateHostHasDroppedIsSentAgain(t *testing.T) {
+	const lag = time.Second
+	for _, wrap := range []func(string) string{segment, message} {
+		r := newRig(t)
+		r.slowDown(hostA, lag)
+		slow, lost := r.lose, false
+		r.lose = func(from, to addr.Locator, m wire.Message) bool {
+			if data, ok := m.(*wire.Data); ok && to == hostA && !lost && strings.HasSuffix(string(data.Payload), "victim") {
+				lost = true
+				return true
+			}
+			return slow(from, to, m)
+		}
+		talk := func(d time.Duration) {
+			for range d / (50 * time.Millisecond) {
+				r.say(message("x"))
+				r.run(50 * time.Millisecond)
+			}
+		}
+		talk(2 * lag)
+		r.startOnC(100).Send(r.now, mover.ID, []byte(wrap("victim")))
+		talk(2*lag + 400*time.Millisecond)
+		if n := r.heard(mover, "victim"); n != 1 {
+			t.Errorf("%q came %d times", wrap("victim"), n)
+		}
+	}
+}
+
+func TestAnAcknowledgementAsksOnlyIfTheWayBackIsInDoubt(t *testing.T) {
+	for _, flags := range []wire.Flags{0, wire.FlagRetry} {
+		r, asks := newRig(t), false
+		r.watch(func(_, _ addr.Locator, m *wire.Data) bool {
+			asks = asks || m.Flags&wire.FlagAsk != 0
+			return true
+		})
+		data := r.packet(peer, mover.ID, segment("data"))
+		data.Flags = flags
+		r.inject(hostC, hostA, data)
+		r.run(40 * time.Millisecond)
+		if r.reply(segment("")); asks != (flags != 0) {
+			t.Errorf("after a packet with flags %b, it asks: %v", flags, asks)
+		}
+	}
+}

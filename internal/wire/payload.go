@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+
+	"perch.example/perch/internal/base/packed"
 )
 
 // A payload is a stream's packet or an IP packet. The low three bits of its first byte are the stream packet's kind,
@@ -11,6 +13,9 @@ const (
 	payloadKindMask = 0x07
 	classAt         = 1
 	ecnMask         = 0x03 // and both bits mean "congestion experienced"
+
+	// The kind of an open stream's packets, and the flag of those that have a segment.
+	streamFlow, streamHasData = 2, 0x08
 )
 
 // IsIP reports whether a payload is an IP packet.
@@ -27,20 +32,51 @@ func IsReliable(payload []byte) bool {
 // NeedsAck reports whether a payload is reliable, and more than an acknowledgement.
 func NeedsAck(payload []byte) bool {
 	if !IsIP(payload) {
-		const flow, hasData = 2, 0x08
-		return IsReliable(payload) && payload[0]&(payloadKindMask|hasData) != flow
+		return IsReliable(payload) && payload[0]&(payloadKindMask|streamHasData) != streamFlow
 	}
 	const offsetAt, flagsAt, finSynRst = 12, 13, 0x07
 	tcp := tcpOf(payload)
 	return tcp != nil && (tcp[flagsAt]&finSynRst != 0 || len(tcp) > int(tcp[offsetAt]>>4)*4)
 }
 
-// RepeatsTCP reports whether a payload is a TCP segment that starts with what an earlier one carried: data, a SYN or a FIN.
-func RepeatsTCP(payload, earlier []byte) bool {
-	const portsEnd, seqAt, offsetAt, flagsAt, finSyn, rst = 4, 4, 12, 13, 0x03, 0x04
-	if !IsIP(payload) || !IsIP(earlier) {
+// Repeats reports whether a payload is a transport's retransmission of an earlier one.
+func Repeats(payload, earlier []byte) bool {
+	if IsIP(payload) || IsIP(earlier) {
+		return IsIP(payload) && IsIP(earlier) && repeatsTCP(payload, earlier)
+	}
+	const again = 0x20
+	if len(payload) == 0 || payload[0]&again == 0 {
 		return false
 	}
+	segment, ok := streamSegmentOf(payload)
+	first, firstOK := streamSegmentOf(earlier)
+	return ok && firstOK && segment == first
+}
+
+// A streamSegment names one among all that two tasks exchange.
+type streamSegment struct {
+	dialer             bool
+	stream, epoch, seq uint64
+}
+
+// streamSegmentOf returns the one in a packet of an open stream. Package stream has the format.
+func streamSegmentOf(payload []byte) (s streamSegment, ok bool) {
+	const dialer = 0x80
+	r := packed.NewReader(payload)
+	first := r.Byte()
+	s.dialer, s.stream, s.epoch = first&dialer != 0, r.Uint(), r.Uint()
+	r.Uint() // the acknowledgement
+	r.Uint() // unread segments
+	r.Byte() // repairs
+	r.Bytes(int(r.UpTo(MaxPayload)))
+	s.seq = r.Uint()
+	r.Bytes(r.Len())
+	return s, first&(payloadKindMask|streamHasData) == streamFlow|streamHasData && r.Finish() == nil
+}
+
+// repeatsTCP reports whether a segment starts with what an earlier one carried: data, a SYN or a FIN.
+func repeatsTCP(payload, earlier []byte) bool {
+	const portsEnd, seqAt, offsetAt, flagsAt, finSyn, rst = 4, 4, 12, 13, 0x03, 0x04
 	again, first := tcpOf(payload), tcpOf(earlier)
 	if again == nil || first == nil || !bytes.Equal(again[:portsEnd], first[:portsEnd]) || again[flagsAt]&rst != 0 || !NeedsAck(payload) {
 		return false

@@ -89,6 +89,9 @@ func (t *slot) Congestion(now time.Time, to addr.ID) time.Duration {
 	l := t.lane
 	clock := l.path.clock.read(now)
 	delay := l.delay(clock)
+	if backlog := l.backlog(now); backlog > starvedAbove {
+		delay = max(delay, backlog)
+	}
 	if p := t.peers.byID.Get(to); p != nil {
 		return max(delay, p.gauge.read(clock), l.lateHost(now, p).delay)
 	}

@@ -14,7 +14,7 @@ import (
 
 // A lateHost is one bucket of a host whose last receipt was overdue.
 type lateHost struct {
-	reached tick          // the number that the receipt named
+	reached time.Time     // when the packet that it named was sent
 	delay   time.Duration // that the receipt took, as far as that is believed
 	until   time.Time     // from then on, a host that has given no other is silent
 }
@@ -30,14 +30,14 @@ func bucketAt(host addr.Locator, task addr.ID) uint64 {
 
 // note takes a new packet with a receipt. A number is a reading of the clock, so the packet that it names need not have been kept.
 func (s *lateHosts) note(now time.Time, p *peer, m *wire.Data) {
-	key, reached := bucketAt(m.Origin, m.Src.ID), m.Receipt.Highest(p.sent)
-	delay := time.Duration(p.arrivalOf(m) - reached)
+	key, delay := bucketAt(m.Origin, m.Src.ID), time.Duration(p.arrivalOf(m)-m.Receipt.Highest(p.sent))
 	if delay < overdueAfter {
 		if s.Len() > 0 {
 			s.Delete(key)
 		}
 		return
 	}
+	reached := now.Add(-m.Waited - delay)
 	// The end of any outage brings a late receipt too, so only the host's own word that it is jammed counts for long.
 	most := maxFirstWait
 	if m.Jammed {
@@ -47,7 +47,7 @@ func (s *lateHosts) note(now time.Time, p *peer, m *wire.Data) {
 	if s.Len() >= s.sweepAt {
 		s.sweep(now)
 	}
-	if reached > s.Get(key).reached {
+	if reached.After(s.Get(key).reached) {
 		*s.Add(key) = lateHost{reached: reached, delay: delay, until: now.Add(2 * delay)}
 	}
 }
@@ -78,8 +78,15 @@ func (l *Lane) lateHost(now time.Time, p *peer) lateHost {
 	return h
 }
 
-// queued reports whether a packet is still in the queue of the peer's host.
-func (l *Lane) queued(now time.Time, p *peer, number tick) bool {
-	h := l.lateHost(now, p)
-	return h.delay > 0 && number+ticks(clockSlack) > h.reached
+// holds reports whether a packet that was sent then is still in the host's queue. One that has just left it may have a
+// receipt that waits for a reply to ride on.
+func (h lateHost) holds(sent time.Time) bool {
+	return h.delay > 0 && sent.Add(overdueAfter).After(h.reached)
+}
+
+// markPassed counts as overtaken the packets that a late host has got beyond.
+func (r *registry) markPassed(h lateHost) {
+	for r.overtaken < len(r.packets) && !h.holds(r.packets[r.overtaken].sent) {
+		r.overtaken++
+	}
 }

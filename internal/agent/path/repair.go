@@ -156,6 +156,7 @@ func (l *Lane) takeReceipt(now time.Time, p *peer, m *wire.Data) {
 	r, receipt := p.registry, m.Receipt
 	if receipt.Bits != 0 && m.Number == p.latest && p.sent != 0 {
 		l.late.note(now, p, m)
+		l.silent.answered(m.Origin)
 	}
 	if r == nil || receipt.Bits == 0 {
 		return
@@ -232,13 +233,18 @@ func latest(now, due time.Time) time.Time {
 // repair follows a wait that has left packets without receipts.
 func (l *Lane) repair(now time.Time, r *registry) {
 	p := r.peer
-	if r.overtaken == 0 && p.slot.present() && l.queued(now, p, r.packets[0].number) {
-		l.waits.Set(&r.timer, now.Add(overdueAfter))
-		return
+	host := l.lateHost(now, p)
+	if host.delay == 0 {
+		r.discard(func(c *packet) bool { return c.expired(now) })
+	} else {
+		r.markPassed(host)
 	}
-	r.discard(func(c *packet) bool { return c.expired(now) })
-	if len(r.packets) == 0 || !p.slot.present() {
+	switch {
+	case len(r.packets) == 0 || !p.slot.present():
 		l.closeRegistry(r)
+		return
+	case host.delay > 0 && r.overtaken == 0:
+		l.waits.Set(&r.timer, now.Add(overdueAfter))
 		return
 	}
 	wait := l.receiptWait(now, p)
@@ -260,7 +266,7 @@ func (c *packet) expired(now time.Time) bool {
 	if wire.IsIP(c.payload) {
 		return now.Sub(c.born) > tcpBackoff
 	}
-	return now.Sub(c.born) > maxWait
+	return now.Sub(c.born) > retryFor
 }
 
 // replace deals with a packet that was lost.
@@ -269,7 +275,9 @@ func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 	switch {
 	case c.repairs > maxRepairs:
 		packetPool.Put(c)
-	case now.Sub(c.sent) >= renumberAfter: // an outage has ended
+	case now.Sub(c.sent) >= renumberAfter && !wire.IsIP(c.payload): // a long queue has dropped it, and a stream gets no packet twice
+		l.repeat(now, r, c, 0)
+	case now.Sub(c.sent) >= renumberAfter: // that, or an outage has ended
 		l.renumber(now, r.peer, c)
 	case !l.repairs.spend(now):
 		packetPool.Put(c)
@@ -287,24 +295,24 @@ func (l *Lane) probe(now time.Time, r *registry) {
 	clock, c := l.path.clock.read(now), r.packets[last]
 	switch {
 	case now.Sub(c.sent) >= renumberAfter:
-		if p.slot.state == running {
+		if p.slot.state == running && wire.IsIP(c.payload) {
 			l.renumber(now, p, r.remove(last))
 		}
 	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
 	default:
 		if r.probes > 1 { // the way was trusted, and is no longer
-			l.doubtWay(now, p, c)
+			_, answered := l.way(now, p)
+			l.keep(now, p, c.asData(), l.usualAttempt(now, p), answered)
 		}
-		if p.delay(clock) < jamDelay && l.repairs.spend(now) {
+		if p.delay(clock) < jamDelay && l.silent.mayProbe(now, p) && l.repairs.spend(now) {
 			l.repeat(now, r, r.remove(last), wire.FlagAsk)
 		}
 	}
 }
 
-// doubtWay puts a packet that is about to be sent again in a flight, so that its silence leads to a search.
-func (l *Lane) doubtWay(now time.Time, p *peer, c *packet) {
-	_, answered := l.way(now, p)
-	l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.payload}, l.usualAttempt(now, p), answered)
+// asData returns what a flight needs of a registered packet.
+func (c *packet) asData() *wire.Data {
+	return &wire.Data{Registered: true, Number: c.number, Payload: c.payload}
 }
 
 // repeat sends a copy the usual way. It is no search, and changes no mode.

@@ -16,35 +16,40 @@ func (r *registry) overdue(now time.Time) bool {
 	return r != nil && r.overtaken < len(r.packets) && now.Sub(r.packets[r.overtaken].born) >= overdueAfter
 }
 
-// absorbs reports whether a payload repeats a TCP segment that the path still owns.
+// absorbs reports whether a payload repeats a packet that the path still owns.
 func (t *slot) absorbs(now time.Time, to addr.ID, payload []byte) bool {
-	p := t.peers.byID.Get(to)
+	l, p := t.lane, t.peers.byID.Get(to)
 	if p == nil || !p.registry.overdue(now) {
 		return false
 	}
-	r := p.registry
-	if !slices.ContainsFunc(r.packets[r.overtaken:], func(c *packet) bool { return wire.RepeatsTCP(payload, c.payload) }) {
+	r, host := p.registry, l.lateHost(now, p)
+	i := slices.IndexFunc(r.packets[r.overtaken:], func(c *packet) bool { return wire.Repeats(payload, c.payload) })
+	if i < 0 {
 		return false
 	}
-	t.lane.counters.Absorbed++
-	t.lane.probeForTransport(now, r)
+	c := r.packets[r.overtaken+i]
+	if host.delay == 0 && c.expired(now) {
+		return false
+	}
+	l.counters.Absorbed++
+	if !host.holds(c.sent) && now.Sub(c.sent)-l.lag(now) >= overdueAfter && now.Sub(c.born) < retryFor {
+		l.probeForTransport(now, p, c)
+	}
 	return true
 }
 
 // probeForTransport takes the place of a repeat that was absorbed, since a link that drops may have left the path
-// no budget. The probe keeps its number, so a host that is only slow discards it unread.
-func (l *Lane) probeForTransport(now time.Time, r *registry) {
-	p, last := r.peer, len(r.packets)-1
-	c := r.packets[last]
-	silence := now.Sub(c.sent) - l.lag(now)
-	if silence < overdueAfter || now.Sub(c.born) >= retryFor || l.queued(now, p, c.number) {
-		return
+// no budget. The copy keeps its number, so a host that is only slow discards it unread.
+func (l *Lane) probeForTransport(now time.Time, p *peer, c *packet) {
+	p.active = l.path.clock.read(now)
+	w, answered := l.way(now, p)
+	a := attempt{at: now, way: w}
+	if l.silent.mayProbe(now, p) {
+		a = l.firstAttempt(now, p, w, true)
+		l.counters.Repairs++
+		l.sendCopy(p, c, wire.FlagAsk, a)
 	}
-	if p.flight == nil {
-		l.doubtWay(now, p, c)
-	}
-	l.repeat(now, r, r.remove(last), wire.FlagAsk)
-	l.review(now, r)
+	l.keep(now, p, c.asData(), a, answered) // the repeat would have begun a search
 }
 
 func (t *slot) Waiting(now time.Time, to addr.ID) bool {

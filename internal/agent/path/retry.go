@@ -49,6 +49,7 @@ type flight struct {
 	peer    *peer
 	packets []*packet // oldest first; empty if the lane had no room
 	first   tick
+	since   time.Time // when that packet was sent
 	began   time.Time // when its attempts did
 	latest  tick      // the packet that began them
 	timer   timer.Timer
@@ -97,7 +98,7 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 	f := p.flight
 	if f == nil {
 		f = newFlight()
-		f.peer, f.first, p.flight = p, m.Number, f
+		f.peer, f.first, f.since, p.flight = p, m.Number, now, f
 	}
 	if f.outsider = (netip.Addr{}); wire.WayOf(m.Payload) == wire.Outward {
 		f.outsider = wire.Outsider(m.Payload)
@@ -162,7 +163,7 @@ func (l *Lane) endFlight(f *flight) {
 // retry follows a wait that brought no echo.
 func (l *Lane) retry(now time.Time, f *flight) {
 	p, clock := f.peer, l.path.clock.read(now)
-	if w, _ := l.way(now, p); w == f.last.way && p.slot.present() && !f.outsider.IsValid() && l.queued(now, p, f.first) {
+	if w, _ := l.way(now, p); w == f.last.way && p.slot.present() && !f.outsider.IsValid() && l.lateHost(now, p).holds(f.since) {
 		l.waits.Set(&f.timer, now.Add(overdueAfter))
 		return
 	}
@@ -213,7 +214,7 @@ func (l *Lane) retry(now time.Time, f *flight) {
 			wait = maxWait
 		}
 		// A place that has had two copies is dead or behind a queue, which quick tries would only lengthen.
-		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.delay(clock) >= lateAfter)
+		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.delay(clock) >= lateAfter || !l.silent.mayProbe(now, p))
 		l.tryAgain(now, f, attempt{at: now, way: w, routedOnly: routedOnly}, answered)
 		l.waits.Set(&f.timer, now.Add(wait))
 	}

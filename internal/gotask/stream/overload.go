@@ -52,6 +52,16 @@ func (s *Stream) sendLimit() uint64 {
 	return s.limit
 }
 
+// gathering reports whether the last segment waits for more messages, as under Nagle's algorithm. It does while an earlier
+// one is late in a long queue. So thousands of slow streams put only one packet each in a busy host's queue.
+func (s *Stream) gathering() bool {
+	f := s.flight
+	if f.sent == 0 || f.sent != f.out.len()-1 || int(f.out.at(f.sent).end) >= segmentSize {
+		return false
+	}
+	return s.ep.clock-f.out.at(0).sentAt > minTimeout/2 && s.ep.link.Congestion(s.Peer()) >= longQueue
+}
+
 // restartWindow follows a quiet spell, after which what the path carried is old news.
 func (s *Stream) restartWindow() {
 	if s.flight.sent > 0 || s.ep.clock-s.quietSince <= s.rtt.timeout(0) {
@@ -77,6 +87,7 @@ func (s *Stream) putOff() bool {
 	if more <= 0 {
 		return false
 	}
+	more = min(more, max(p.extra, minTimeout/2)) // the queue that a pause leaves may be gone in a moment
 	f.retryAt, p.extra = s.ep.clock+more, p.extra+more
 	return true
 }

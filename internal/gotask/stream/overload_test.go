@@ -130,3 +130,19 @@ func TestCongestionOnlyDelaysAStreamsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesShareASegmentWhileAnEarlierOneIsInALongQueue(t *testing.T) {
+	n, a, _, ea, eb := opened(t)
+	n.route = func(datagram) []time.Duration { return []time.Duration{200 * ms} }
+	a.congestion, n.log = longQueue, nil
+	a.send(ea, "first")
+	n.run(150 * ms)
+	for range 10 {
+		a.send(ea, "next")
+		n.run(10 * ms)
+	}
+	n.run(time.Second)
+	if packets := len(n.sent(a, isData)); packets != 2 || len(eb.messages) != 11 {
+		t.Errorf("%d messages came, in %d packets", len(eb.messages), packets)
+	}
+}

@@ -27,7 +27,7 @@ func (s *Stream) transmit() {
 		}
 	}
 	s.restartWindow()
-	for limit := s.sendLimit(); f.sent < f.out.len() && f.inPipe < int(s.cwnd) && s.acked+uint64(f.sent) < limit; {
+	for limit := s.sendLimit(); f.sent < f.out.len() && f.inPipe < int(s.cwnd) && s.acked+uint64(f.sent) < limit && !s.gathering(); {
 		if f.sent == 0 {
 			f.retryAt = never // it was timing a probe
 			f.patience.since, f.patience.extra = e.clock, 0
