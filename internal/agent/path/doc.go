@@ -45,23 +45,27 @@
 //
 // A receipt names registered packets exactly, and rides on the reply or goes alone after 4 ms. A packet is sent again
 // the usual way once a later one has a receipt, and 8 ms or a round trip and 4 ms have passed. Silence draws two probes
-// at that pace, and then the retries above. A stream's packet is kept for 200 ms. A TCP segment is kept for 2 minutes,
-// with a probe each second, and all that an outage lost follow the first receipt.
+// at that pace, and then the retries above. A stream's packet is kept for 800 ms, or while its host is late. A TCP
+// segment is kept for 2 minutes, with a probe each second, and all that an outage lost follow the first receipt.
 //
-// A packet has one owner until its receipt. If TCP sends a segment again before then, the repeat ends here (repeats.go).
+// Until its receipt the packet has no other owner. If its transport sends it again, that repeat ends here, and at most a
+// copy under the old number takes its place (repeats.go).
 //
-// A lane knows how far it is behind its input, and judges silence by what had reached the host (lag.go). One that is
-// 100 ms behind delivers acknowledgements first, and queues TCP's data itself (intake.go). A host's late receipts show
-// how far it has got, and no copy follows a packet that is still in its queue (latehosts.go).
+// Three things delay an answer, and each has its own measure:
 //
-// Overload is one number: the longest delay that is known at this host's link, at the lane's thread, or at the peer.
-// The file signs.go says how each is found. While there is any:
+//   - This host's lag. A lane knows how far it is behind its input, and judges silence and copies by when packets reached
+//     the host (lag.go). One that is 100 ms behind delivers acknowledgements first, and queues TCP's data itself (intake.go).
+//   - The other host's. Its late receipts show how far it has got, and no copy follows a packet that is still in its
+//     queue (latehosts.go). While it gives none at all, a lane's pairs take turns to probe it (silenthosts.go).
+//   - A full link, which shows as packets that arrive late (signs.go).
+//
+// While a link or the lane is known to add a delay (delay.go):
 //
 //   - A peer must be silent for 16 times as long before it is retried, but for 1 copy in 32 packets.
 //   - Tries are 200 ms apart, and a host that is itself overloaded earns 8 of them a second.
 //   - Receipts are awaited for at least that long, and streams are told of it.
 //   - From 62 ms, tries go only through routers.
-//   - From 250 ms it is a jam. The host's packets say so.
+//   - From 250 ms it is a jam, and the host's packets say so.
 //
 // The file size.go finds how long a datagram each way takes, and train.go routes the segments of one write together.
 //

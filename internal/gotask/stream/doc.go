@@ -47,7 +47,7 @@
 //     starved of CPU, a stream is full once it has more than it may send, though Send takes messages up to its
 //     limit. It also sends nothing new while its peer has four segments unread, and behind that queue its window
 //     starts from four. The peer may be waiting for it, so it has its whole limits again if it is paused too, or
-//     has waited for 16 s. A starved host's timer passes 1 s only after three round trips in a row have.
+//     has waited for 16 s. Behind that queue, small messages share a segment while an earlier one is late. A starved host's timer passes 1 s only after three round trips in a row have.
 //
 // # Opening
 //
