@@ -21,3 +21,8 @@ It cannot read specs, and passing everything would keep unreachable pods in thei
 
 **Still open.** The probe that is under way as an agent stops fails, which is fatal where `failureThreshold` is 1 (`stopped-agent-fails-a-probe-that-may-fail-only-once`). Its connection leads through a device that nobody reads, from before anyone can know.
 Only a relay for all probes could hide that. It would have to accept a TCP probe before it knew the answer, and its own pause would fail the same probe.
+
+## A crashing pod turned ready
+
+The will at first left out every pod with a container that had not started, so the standby passed all its probes. A container that came out of its back-off while both DaemonSets were away was then ready, with nothing listening (`absent-daemons-make-a-crashing-pod-ready`).
+The will now covers each pod that has an address, as if its containers had started. Their liveness probes pass, and the others fail as they do under `perch-services`.

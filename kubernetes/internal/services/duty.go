@@ -31,7 +31,7 @@ type duty struct {
 
 // A will tells the standby how to excuse the node's pods if the agent is away too.
 type will struct {
-	// Covered has the pods that it speaks for, which are those that had started.
+	// Covered has the pods that it speaks for, which are those that had addresses.
 	Covered []netip.Addr `json:"covered"`
 	// Ports are to be diverted, and Failing has the host and subject of each probe that must fail there.
 	Ports   []netip.AddrPort `json:"ports"`

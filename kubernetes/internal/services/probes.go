@@ -81,16 +81,15 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 	return nil
 }
 
-// willFor works out what this process would do for the pods that have started, if the agent were away.
+// willFor works out what this process would do for the pods that have addresses, if the agent were away.
 func willFor(pods []corev1.Pod) (w will) {
 	var started []corev1.Pod
 	running := map[string]bool{}
 	for i := range pods {
 		p := &pods[i]
 		ip, _ := netip.ParseAddr(p.Status.PodIP)
-		starts := func(s corev1.ContainerStatus) bool { return s.Started == nil || !*s.Started }
-		if addr.Prefix().Contains(ip) && len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(p.Status.ContainerStatuses, starts) && p.DeletionTimestamp == nil {
-			started, w.Covered = append(started, *p), append(w.Covered, ip)
+		if addr.Prefix().Contains(ip) && p.DeletionTimestamp == nil {
+			started, w.Covered = append(started, asStarted(*p)), append(w.Covered, ip)
 			running[string(p.UID)] = true
 		}
 	}
@@ -105,6 +104,15 @@ func willFor(pods []corev1.Pod) (w will) {
 	slices.SortFunc(w.Covered, netip.Addr.Compare)
 	slices.SortFunc(w.Failing, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
 	return w
+}
+
+// asStarted returns a pod as it will be once all its containers have started, which may be before the will is read.
+func asStarted(p corev1.Pod) corev1.Pod {
+	p.Status.InitContainerStatuses, p.Status.ContainerStatuses = nil, nil
+	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
+		p.Status.ContainerStatuses = append(p.Status.ContainerStatuses, corev1.ContainerStatus{Name: c.Name, Started: new(true)})
+	}
+	return p
 }
 
 // runningPods says, by their UIDs, whether the node's pods can answer: they have arrived, and their gates are open.
