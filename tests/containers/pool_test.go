@@ -104,3 +104,15 @@ func TestSeveralMovesOutliveTheirMovers(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveMayFollowAnAbortedOneAtOnce(t *testing.T) {
+	s, id := runtimes["containerd"](t, withKillableMovers)
+	sh := s.dial(id, 7)
+	for range 5 {
+		killed := s.b.killAt("mover: prepare the restore")
+		s.refused(s.moveFirmly(id, s.b), "the mover does not answer")
+		killed()
+	}
+	s.check(s.moveFirmly(id, s.b))
+	sh.tally()
+}
