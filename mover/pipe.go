@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	pipeSize = 1 << 20
+	pipeSize  = 1 << 20
+	firstRead = 16 << 10
 	// strayPatience is how long a pipe may stay open and silent after its step has ended.
 	strayPatience = time.Second
 )
@@ -77,18 +79,57 @@ func (p *statePipe) copy(cancel func(error)) (err error) {
 	defer copyBuffers.Put(buf)
 	if p.in != nil {
 		// A step need not read all of its state.
-		if _, err = io.CopyBuffer(struct{ io.Writer }{p.ours}, struct{ io.Reader }{p.in}, buf[:]); errors.Is(err, unix.EPIPE) || errors.Is(err, os.ErrClosed) {
+		if _, err = io.CopyBuffer(struct{ io.Writer }{p.ours}, p.in, buf[:]); errors.Is(err, unix.EPIPE) || errors.Is(err, os.ErrClosed) {
 			return nil
 		} else if err != nil {
 			cancel(err)
 		}
 		return err
 	}
-	if _, err = io.CopyBuffer(struct{ io.Writer }{p.out}, p, buf[:]); err != nil {
+	if err = p.copyOut(buf[:]); err != nil {
 		cancel(err)
 		_, _ = io.Copy(io.Discard, p) // so that the step may finish
 	}
 	return err
+}
+
+// A filler is a writer that can read into its own memory, and so saves a copy.
+type filler interface {
+	// Fill writes exactly so many bytes, which from has ready.
+	Fill(from io.Reader, size int) (int, error)
+}
+
+func (p *statePipe) copyOut(buf []byte) error {
+	out, fills := p.out.(filler)
+	if !fills {
+		_, err := io.CopyBuffer(struct{ io.Writer }{p.out}, p, buf)
+		return err
+	}
+	for {
+		// Only a read can wait. One of a few pages also takes a small state whole.
+		n, err := p.Read(buf[:firstRead])
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := out.Fill(io.MultiReader(bytes.NewReader(buf[:n]), counted{p}), min(n+p.unread(), len(buf))); err != nil {
+			return err
+		}
+	}
+}
+
+// counted reads a pipe without saying that what it read before has been passed on.
+type counted struct{ pipe *statePipe }
+
+func (c counted) Read(b []byte) (int, error) { return c.pipe.readCounted(b) }
+
+// unread returns how many bytes are in the pipe, or zero once that has been closed.
+func (p *statePipe) unread() (n int) {
+	raw, _ := p.ours.SyscallConn() // fails only for a nil file
+	_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.TIOCINQ) })
+	return n
 }
 
 // Read gives up on a pipe that stays open after its step.

@@ -65,13 +65,24 @@ var pieceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, p
 
 // stream sends what write writes. The target hears of it even if that is nothing.
 func (s *sender) stream(name string, write func(io.Writer) error) error {
-	return s.flushable(name, func(to *stream) error { return write(to.Writer) })
+	return s.flushable(name, func(to *stream) error { return write(to) })
 }
 
 // A stream is one that is being written.
 type stream struct {
 	*bufio.Writer
 	to *pieces
+}
+
+// Write makes a piece of its own of anything large, which it thus need not copy.
+func (s *stream) Write(b []byte) (int, error) {
+	if len(b) < pieceSize/4 {
+		return s.Writer.Write(b)
+	}
+	if err := s.Flush(); err != nil {
+		return 0, err
+	}
+	return s.to.Write(b)
 }
 
 // flush passes on all that has been written, and returns how much that is.
@@ -143,16 +154,16 @@ type sorter struct {
 	images   map[string]Images                // by their prefixes
 
 	source sourceClock
-	pipes  map[string]*io.PipeWriter // to the carriers that have begun
+	begun  map[string]*handover // to the carriers that have begun
 	jobs   errgroup.Group
 }
 
 // receive returns once every carrier that it started has.
 func (r *sorter) receive(from io.Reader) error {
-	r.pipes = map[string]*io.PipeWriter{}
+	r.begun = map[string]*handover{}
 	err := r.sort(tar.NewReader(headroom.MemoryGauge().Reader(bufio.NewReader(from))))
-	for _, pipe := range r.pipes {
-		_ = pipe.CloseWithError(err) // which never fails
+	for _, h := range r.begun {
+		h.close(err)
 	}
 	failure := r.jobs.Wait()
 	return cmp.Or(err, failure)
@@ -181,7 +192,7 @@ func (r *sorter) sort(archive *tar.Reader) error {
 			}
 		case strings.HasPrefix(header.Name, "state for release 0.6/"): // an empty stream, by which 0.6 keeps a task from 0.5
 		case r.carriers[header.Name] != nil:
-			_, err = io.CopyBuffer(r.pipe(header.Name), archive, buffer)
+			err = r.wayTo(header.Name).lend(archive, header.Size)
 		default:
 			err = r.save(header.Name, archive, buffer)
 		}
@@ -191,21 +202,14 @@ func (r *sorter) sort(archive *tar.Reader) error {
 	}
 }
 
-// pipe returns the way to a carrier, which it starts if need be.
-func (r *sorter) pipe(name string) io.Writer {
-	if r.pipes[name] == nil {
-		from, to := io.Pipe()
-		r.pipes[name] = to
-		r.jobs.Go(func() error {
-			err := r.carriers[name](from)
-			if err == nil {
-				_, err = io.Copy(io.Discard, from)
-			}
-			_ = from.CloseWithError(err) // which never fails
-			return err
-		})
+// wayTo returns the way to a carrier, which it starts if need be.
+func (r *sorter) wayTo(name string) *handover {
+	if r.begun[name] == nil {
+		h := newHandover()
+		r.begun[name] = h
+		r.jobs.Go(func() error { return h.serve(r.carriers[name]) })
 	}
-	return r.pipes[name]
+	return r.begun[name]
 }
 
 // save adds a piece to an image.

@@ -24,8 +24,9 @@ import (
 // format changes whenever the stream does.
 const format = 1
 
-// streamBuffer holds a whole last round of a small process, so that it takes few writes.
-const streamBuffer = 256 << 10
+// streamBuffer holds a whole last round of a small process, so that it takes few writes. A chunk of pages is larger, and so
+// passes by without being copied.
+const streamBuffer = 128 << 10
 
 // A preface is what the target needs to start the standby.
 type preface struct {

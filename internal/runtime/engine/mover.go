@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -244,9 +245,12 @@ func (m *Mover) stop(ctx context.Context, t mover.Task) error {
 // PrepareRestore implements mover.Mover.
 func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	head := bufio.NewReader(io.LimitReader(preface, maxParcel))
-	rest := io.MultiReader(head, preface)
+	rest := func() io.Reader {
+		early, _ := head.Peek(head.Buffered()) // which cannot fail
+		return io.MultiReader(bytes.NewReader(early), preface)
+	}
 	if start, _ := head.Peek(len(mark)); string(start) != mark { // the inner mover meets a failure again
-		return m.Inner.PrepareRestore(ctx, t, rest)
+		return m.Inner.PrepareRestore(ctx, t, rest())
 	}
 	_, _ = head.Discard(len(mark))
 	p := parcel[json.RawMessage]{Note: new(transit.Note)}
@@ -268,7 +272,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		return cmp.Or(err, errors.New("the container was removed as it arrived"))
 	}
 	defer func() { _ = namespace.Close() }()
-	return m.Inner.PrepareRestore(ctx, t.In(namespace), rest)
+	return m.Inner.PrepareRestore(ctx, t.In(namespace), rest())
 }
 
 // admit has this machine's runtime create a task's containers.

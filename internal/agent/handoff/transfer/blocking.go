@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -93,18 +94,26 @@ func (s *Sender) Writer(ctx context.Context, enter func(func(now time.Time)) boo
 	return &writer{offLoop: offLoop{ctx, enter}, sender: s}
 }
 
-func (w *writer) Write(p []byte) (n int, err error) {
-	for err = context.Cause(w.ctx); n < len(p) && err == nil; {
+func (w *writer) Write(p []byte) (int, error) {
+	return w.Fill(bytes.NewReader(p), len(p))
+}
+
+// Fill writes so many bytes, which it reads straight into the stream's blocks.
+func (w *writer) Fill(from io.Reader, size int) (n int, err error) {
+	for err = context.Cause(w.ctx); n < size && err == nil; {
 		if len(w.tail) == cap(w.tail) {
 			if err := w.nextBlock(); err != nil {
 				return n, err
 			}
 		}
-		part := p[n:min(len(p), n+cap(w.tail)-len(w.tail))]
-		w.tail, n = append(w.tail, part...), n+len(part)
+		part := w.tail[len(w.tail):min(cap(w.tail), len(w.tail)+size-n)]
+		if _, err := io.ReadFull(from, part); err != nil {
+			return n, err
+		}
+		w.tail, n = w.tail[:len(w.tail)+len(part)], n+len(part)
 		w.offset += uint64(len(part))
 		diverted := w.sender.extend(w.tail, len(part))
-		endsChunk := n == len(p) && w.offset%wire.MaxChunk < uint64(len(part))
+		endsChunk := n == size && w.offset%wire.MaxChunk < uint64(len(part))
 		if !diverted && (len(w.tail) == cap(w.tail) || endsChunk && w.offset <= eagerBytes) {
 			err = w.visit(w.sender.wake)
 		}
@@ -205,21 +214,44 @@ func (r *Receiver) Reader(ctx context.Context, enter func(func(now time.Time)) b
 }
 
 func (r *reader) Read(p []byte) (int, error) {
+	if err := r.await(); err != nil {
+		return 0, err
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// WriteTo writes the rest of the stream straight from its blocks.
+func (r *reader) WriteTo(to io.Writer) (written int64, err error) {
+	for {
+		err := r.await()
+		if err == io.EOF { //nolint:errorlint // a cause that wraps it is no end
+			return written, nil
+		}
+		if err != nil {
+			return written, err
+		}
+		n, err := to.Write(r.unread)
+		r.unread, written = r.unread[n:], written+int64(n)
+		if err != nil {
+			return written, err
+		}
+	}
+}
+
+// await returns once something is unread, or else io.EOF or a failure.
+func (r *reader) await() error {
 	err := context.Cause(r.ctx)
 	if from := r.receiver; err == nil && len(r.unread) == 0 && !r.last {
 		if err = until(r.ctx, &from.mu, from.arrived, r.take); err == nil && !r.silent {
 			err = r.visit(from.wake)
 		}
 	}
-	switch {
-	case err != nil:
-		return 0, err
-	case len(r.unread) == 0:
-		return 0, io.EOF
+	if err == nil && len(r.unread) == 0 {
+		return io.EOF
 	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
+	return err
 }
 
 func (r *reader) take() bool {
