@@ -11,14 +11,18 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/unixmsg"
+	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/move/criu"
 	"perch.example/perch/internal/move/part/files"
+	"perch.example/perch/internal/move/part/sqlite"
 	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/mover"
 )
@@ -31,6 +35,9 @@ const lineFD = 3
 
 // maxMoverThreads is how many of a mover's goroutines run at once. More would use up an arriving program's reserved ids.
 const maxMoverThreads = 8
+
+// moverGCPercent lets a small move pass with about one collection, at a heap of some 12 MiB.
+const moverGCPercent = 300
 
 // A moverSpec gives a mover a task. It comes with the listener for the task's steps, and for any task but the first, with a
 // copy of the machine's mounts.
@@ -59,7 +66,16 @@ func runMover() error {
 		return fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
 	stamp.Open()
+	// A first task loads nearly all the BPF that any needs. The kernel's types then take more memory than all else.
+	releaseTypes := peek.KeepTypes()
+	shrink := sync.OnceFunc(func() {
+		releaseTypes()
+		debug.SetGCPercent(moverGCPercent)
+		debug.FreeOSMemory()
+	})
+	usual := debug.SetGCPercent(-1) // Nearly all that this takes is in use until the first task has ended.
 	criu.Warm()
+	debug.SetGCPercent(usual)
 	atRest, err := listHoldings()
 	if err != nil {
 		return err
@@ -80,6 +96,7 @@ func runMover() error {
 			return nil // which costs the next task only a start
 		}
 		_ = unixmsg.Send(line, none{}) // If the line is closed, takeTask finds that.
+		shrink()
 	}
 }
 
@@ -119,6 +136,7 @@ func serveTask(spec moverSpec, listener *net.UnixListener) error {
 		if err := mountScratch(spec.Task); err != nil {
 			return err
 		}
+		sqlite.ShareFindings(filepath.Join(spec.Task.Dir, "sqlite"))
 	}
 	stamp.At("mover: started")
 	s, err := newSteps(spec)

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/btf"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/peek"
@@ -68,7 +67,7 @@ func runningKernel() (k kernel, err error) {
 	if k.securityModules, err = activeSecurityModules(); err != nil {
 		return k, err
 	}
-	k.types, err = btf.LoadKernelSpec()
+	k.types, err = peek.KernelTypes()
 	return k, err
 }
 

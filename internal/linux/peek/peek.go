@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"weak"
@@ -33,12 +34,34 @@ var last struct {
 	cache weak.Pointer[btf.Cache]
 }
 
-// NewBuilder reads the kernel's types, which takes tens of milliseconds. Load reports a failure.
-func NewBuilder() *Builder {
+// KeepTypes keeps the kernel's types in memory, once something has read them, until release is called.
+func KeepTypes() (release func()) {
+	cache := lastCache()
+	return func() {
+		runtime.KeepAlive(cache)
+		cache = nil
+	}
+}
+
+func lastCache() *btf.Cache {
 	last.Lock()
 	defer last.Unlock()
-	b := &Builder{cache: cmp.Or(last.cache.Value(), btf.NewCache())}
-	last.cache = weak.Make(b.cache)
+	cache := cmp.Or(last.cache.Value(), btf.NewCache())
+	last.cache = weak.Make(cache)
+	return cache
+}
+
+// KernelTypes returns those that builders use, which the caller must not change.
+func KernelTypes() (*btf.Spec, error) {
+	b := NewBuilder()
+	return b.kernel, b.err
+}
+
+// NewBuilder reads the kernel's types, which takes tens of milliseconds. Load reports a failure.
+func NewBuilder() *Builder {
+	b := &Builder{cache: lastCache()}
+	last.Lock() // so that they are read once
+	defer last.Unlock()
 	b.kernel, b.err = b.cache.Kernel()
 	return b
 }

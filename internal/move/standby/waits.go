@@ -3,15 +3,12 @@
 package standby
 
 import (
-	"bufio"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/linux/trace"
 )
 
@@ -129,21 +126,5 @@ func (s *stub) interrupt(pid, tid int, c trace.Call) (uint64, error) {
 
 // findRestartFunctions returns their names by their addresses. If the kernel hides those, timed waits are refused.
 func findRestartFunctions() (map[uint64]string, error) {
-	symbols, err := os.Open("/proc/kallsyms")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = symbols.Close() }()
-	wanted, found := []string{trace.FutexRestart, trace.PollRestart, trace.SleepRestart}, map[uint64]string{}
-	lines := bufio.NewScanner(symbols)
-	for len(found) < len(wanted) && lines.Scan() {
-		fields := strings.Fields(lines.Text())
-		if len(fields) != 3 || !slices.Contains(wanted, fields[2]) {
-			continue
-		}
-		if address, err := strconv.ParseUint(fields[0], 16, 64); err == nil && address != 0 {
-			found[address] = fields[2]
-		}
-	}
-	return found, lines.Err()
+	return peek.Symbols(trace.FutexRestart, trace.PollRestart, trace.SleepRestart)
 }

@@ -99,6 +99,10 @@ func readBuild(path string) (b build, _ error) {
 	if b, known := builds.Load(key); known {
 		return b.(build), nil
 	}
+	if b, known := recall(key); known {
+		builds.Store(key, b)
+		return b, nil
+	}
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return b, os.NewSyscallError("open", err)
@@ -115,5 +119,6 @@ func readBuild(path string) (b build, _ error) {
 		b.recent = b.recent || bytes.Contains(piece[:n], []byte(recentMessage))
 	}
 	builds.Store(key, b)
+	remember(key, b)
 	return b, nil
 }
