@@ -129,7 +129,7 @@ func TestWhatEachMoveOfADrainCosts(t *testing.T) {
 		what              string
 		got, least, limit float64
 	}{
-		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 12, 24},
+		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 8, 16},
 		{"programs started at the target", float64(costs.TargetWork.Execs) / count, 6, 12},
 		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, oneMover, 18},
 		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, oneMover, 9},

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
@@ -42,7 +43,7 @@ func Of(pid int) (all Set, err error) {
 	if err != nil {
 		return nil, err
 	}
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(Root))
+	mounts, err := Hierarchies()
 	for _, g := range groups {
 		c := Cgroup{Controllers: g.Controllers, Path: g.Path}
 		for _, m := range mounts {
@@ -53,6 +54,21 @@ func Of(pid int) (all Set, err error) {
 		all = append(all, c)
 	}
 	return all, err
+}
+
+// hierarchies are kept once any has been found, since a host's table of mounts grows with its containers.
+var hierarchies atomic.Pointer[[]*mountinfo.Info]
+
+// Hierarchies returns the mounts at Root and below, which the caller must not change.
+func Hierarchies() ([]*mountinfo.Info, error) {
+	if known := hierarchies.Load(); known != nil {
+		return *known, nil
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(Root))
+	if err == nil && len(mounts) > 0 {
+		hierarchies.Store(&mounts)
+	}
+	return mounts, err
 }
 
 func (c Cgroup) mountedBy(m *mountinfo.Info) bool {
@@ -106,6 +122,25 @@ func (all Set) Processes() (pids []int, err error) {
 		}
 	}
 	return pids, nil
+}
+
+// ProcessesBelow lists those of the cgroup with a directory, and of all below it.
+func ProcessesBelow(dir string) (all []int, err error) {
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != "cgroup.procs" {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		for field := range strings.FieldsSeq(string(text)) {
+			pid, err := strconv.Atoi(field)
+			if err != nil {
+				return err
+			}
+			all = append(all, pid)
+		}
+		return err
+	})
+	return all, err
 }
 
 // Remove removes those that are empty.

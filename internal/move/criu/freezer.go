@@ -3,14 +3,13 @@ package criu
 import (
 	"bytes"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/cgroup"
 )
 
 // A freezer pauses a container's cgroup as runc does, which reads the state back from there. runc itself would take 20 ms.
@@ -71,20 +70,4 @@ func (f freezer) freeze() error {
 func doze(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
 
 // processes lists those of the cgroup, and of all below it.
-func (f freezer) processes() (all []int, err error) {
-	err = filepath.WalkDir(f.dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != "cgroup.procs" {
-			return err
-		}
-		text, err := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(text)) {
-			pid, err := strconv.Atoi(field)
-			if err != nil {
-				return err
-			}
-			all = append(all, pid)
-		}
-		return err
-	})
-	return all, err
-}
+func (f freezer) processes() ([]int, error) { return cgroup.ProcessesBelow(f.dir) }

@@ -30,7 +30,10 @@ import (
 
 // startingConfig returns the configuration that a container was started with. Unless perch-runc kept a copy or the bundle
 // is our own, nothing tells what a file said that has been touched since.
-func startingConfig(state *gorunc.Container, ownBundle bool) (*specs.Spec, error) {
+func startingConfig(state *gorunc.Container, known *wrapper.Record, ownBundle bool) (*specs.Spec, error) {
+	if known != nil && known.Root() == state.Pid {
+		return known.Config()
+	}
 	records, err := wrapper.Records()
 	if err != nil {
 		return nil, err
@@ -105,7 +108,7 @@ func findCgroups(pid int, name string) (cgroups, error) {
 		return nil, err
 	}
 	groups, err := process.Cgroups()
-	mounts, mountsErr := procfs.GetMounts()
+	mounts, mountsErr := cgroup.Hierarchies()
 	found := cgroups{}
 	for _, g := range groups {
 		path := g.Path
@@ -116,12 +119,12 @@ func findCgroups(pid int, name string) (cgroups, error) {
 			g.Controllers = []string{""}
 		}
 		for _, m := range mounts {
-			_, has := m.SuperOptions[g.Controllers[0]]
+			has := slices.Contains(strings.Split(m.VFSOptions, ","), g.Controllers[0])
 			below, err := filepath.Rel(m.Root, path)
-			if err == nil && path != "/" && filepath.IsLocal(below) && strings.HasPrefix(m.MountPoint, "/sys/fs/cgroup") &&
+			if err == nil && path != "/" && filepath.IsLocal(below) &&
 				(m.FSType == "cgroup" && has || m.FSType == "cgroup2" && g.HierarchyID == 0) {
 				for _, controller := range g.Controllers {
-					found[controller] = filepath.Join(m.MountPoint, below)
+					found[controller] = filepath.Join(m.Mountpoint, below)
 				}
 			}
 		}

@@ -67,7 +67,7 @@ type member struct {
 
 // survey reads how the container runs now. A bundle in ownBundles is one that a move made.
 func (m *member) survey(ctx context.Context, ownBundles string) error {
-	state, err := m.runtime.Client().State(ctx, m.ID)
+	state, err := m.runtime.State(ctx, m.ID)
 	switch {
 	case err != nil && m.record == nil:
 		return fmt.Errorf("runc does not know the task's container, and no runtime has started one through perch-runc: %w", err)
@@ -77,7 +77,7 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 		return mover.Obstacle{Reason: fmt.Sprintf("container %s is %s", m.ID, state.Status), Remedy: "let it run", EvenCold: true}
 	}
 	m.root = state.Pid
-	if m.Config, err = startingConfig(state, filepath.Dir(state.Bundle) == ownBundles); err != nil {
+	if m.Config, err = startingConfig(state, m.record, filepath.Dir(state.Bundle) == ownBundles); err != nil {
 		return err
 	}
 	if engine, _ := wrapper.EngineOf(m.Config, state.Bundle); engine != "" && m.record == nil {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
 
 	"perch.example/perch/internal/move/part/files"
@@ -27,7 +26,8 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		}
 	}
 	for _, m := range c.members {
-		root, err := m.rootTree()
+		view := files.NewView(m.root)
+		root, err := m.rootTree(view)
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +46,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			} else if mount.Source == m.boundSharedMemory() { // which another member's restore may be using by the time of this one's
 				tree.Allocate = m.podCharger.allocate
 			}
-			if err := m.checkMounted(i, tree); err != nil {
+			if err := m.checkMounted(view, i, tree); err != nil {
 				return nil, err
 			}
 			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
@@ -111,7 +111,7 @@ func (m *member) podsSharedMemory() (string, error) {
 func (m *member) sourceID() string { return cmp.Or(m.noted.Was, m.ID) }
 
 // checkMounted fails if a running container's mount shows other files than its source now does.
-func (m *member) checkMounted(i int, tree files.Tree) error {
+func (m *member) checkMounted(view files.View, i int, tree files.Tree) error {
 	mount := m.Config.Mounts[i]
 	if m.root == 0 || !runc.IsBind(mount) || tree.Kind == files.Own {
 		return nil
@@ -123,7 +123,7 @@ func (m *member) checkMounted(i int, tree files.Tree) error {
 	for _, other := range m.Config.Mounts[i+1:] {
 		later = append(later, other.Destination)
 	}
-	return files.CheckMounted(m.root, mount.Source, mount.Destination, later)
+	return view.CheckMounted(mount.Source, mount.Destination, later)
 }
 
 // checkRoot does the same for a root that is no runtime's.
@@ -138,17 +138,17 @@ func (m *member) checkRoot() error {
 	return files.CheckRoot(m.root, m.Config.Root.Path, mounts)
 }
 
-func (m *member) rootTree() (files.Tree, error) {
+func (m *member) rootTree(view files.View) (files.Tree, error) {
 	root := files.Tree{Key: m.sourceID() + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
 	if !m.noted.Layer {
 		return root, m.checkRoot()
 	}
 	root.Kind, root.ReadOnly = files.Own, false // unless it is an overlay, as under the drivers vfs and btrfs
-	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(root.Path))
-	if len(mounts) == 0 || mounts[0].FSType != "overlay" {
+	mount, err := view.MachinesMount(root.Path)
+	if mount == nil || mount.FSType != "overlay" {
 		return root, err
 	}
-	for option := range strings.SplitSeq(mounts[0].VFSOptions, ",") {
+	for option := range strings.SplitSeq(mount.VFSOptions, ",") {
 		if upper, found := strings.CutPrefix(option, "upperdir="); found && filepath.IsAbs(upper) {
 			root.Kind, root.Upper = files.Layer, upper
 		} else if found { // Podman mounts from its store if the list of layers would be too long

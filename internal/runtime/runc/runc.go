@@ -170,10 +170,10 @@ func (r Runtime) Delete(ctx context.Context, id string) error {
 // Doom sends SIGKILL to every process of a container that is paused. runc kills only the first before it thaws them, so
 // the others would run until that had ended.
 func (r Runtime) Doom(ctx context.Context, id string) error {
-	if state, err := r.Client().State(ctx, id); err != nil || state.Status != "paused" {
+	if state, err := r.State(ctx, id); err != nil || state.Status != "paused" {
 		return ctx.Err() // it may have gone
 	}
-	pids, err := r.Client().Ps(ctx, id)
+	pids, err := r.processes(ctx, id)
 	for _, pid := range pids {
 		if pid > 0 {
 			_ = unix.Kill(pid, unix.SIGKILL) // fails if it has just ended
@@ -234,7 +234,7 @@ func (r Runtime) Stop(ctx context.Context, id string, sig unix.Signal, grace tim
 
 // Running returns a container's first process.
 func (r Runtime) Running(ctx context.Context, id string) (int, error) {
-	state, err := r.Client().State(ctx, id)
+	state, err := r.State(ctx, id)
 	if err != nil || state.Status != "running" {
 		return 0, cmp.Or(err, ErrNotRunning)
 	}

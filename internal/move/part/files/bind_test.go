@@ -248,6 +248,19 @@ func TestAnotherContainersMountIsSeen(t *testing.T) {
 	refused(t, carry(t, a, b), "on the target")
 }
 
+// runc binds each volume of a container that it starts or restores for writing, while it still has the machine's root.
+func TestWhatRuncMountsOnItsWayIsNobodys(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "db", "one")
+	linger(t, &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}, "printf runc >/proc/$$/comm; mount --bind "+a.dir+" "+t.TempDir())
+	if err := carry(t, a, b); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAMountBelowASharedOneIsJudgedByItself(t *testing.T) {
 	if !isolated(t) {
 		return

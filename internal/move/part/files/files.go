@@ -115,7 +115,13 @@ func below(path, dir string) (rest string, ok bool) {
 	if path == dir {
 		return "", true
 	}
-	return strings.CutPrefix(path, strings.TrimSuffix(dir, "/")+"/")
+	if rest, ok = strings.CutPrefix(path, strings.TrimSuffix(dir, "/")); ok {
+		rest, ok = strings.CutPrefix(rest, "/")
+	}
+	if !ok {
+		return path, false
+	}
+	return rest, true
 }
 
 func within(path, dir string) bool {

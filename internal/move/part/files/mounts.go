@@ -75,13 +75,24 @@ func (t mountTable) under(dir string) (points []string) {
 
 // A location is a path within a file system, wherever that is mounted.
 type location struct {
-	major, minor int
-	path         string
+	system
+	path string
+}
+
+// A system is a file system, by the numbers that a table of mounts has for it.
+type system struct{ major, minor int }
+
+func (t mountTable) bySystem() map[system]mountTable {
+	all := map[system]mountTable{}
+	for _, m := range t {
+		all[system{m.Major, m.Minor}] = append(all[system{m.Major, m.Minor}], m)
+	}
+	return all
 }
 
 func locate(m *mountinfo.Info, path string) location {
 	rest, _ := below(path, m.Mountpoint)
-	return location{m.Major, m.Minor, filepath.Join(m.Root, rest)}
+	return location{system{m.Major, m.Minor}, filepath.Join(m.Root, rest)}
 }
 
 // pathsTo returns a location's path in each mount that has it.
@@ -95,5 +106,5 @@ func (t mountTable) pathsTo(l location) (paths []string) {
 }
 
 func (l location) within(outer location) bool {
-	return l.major == outer.major && l.minor == outer.minor && within(l.path, outer.path)
+	return l.system == outer.system && within(l.path, outer.path)
 }

@@ -12,7 +12,7 @@ import (
 	"perch.example/perch/internal/base/spare"
 )
 
-// CheckRoot is CheckMounted for a container's root. It looks from the top of the mount namespace, since the process may
+// CheckRoot is [View.CheckMounted] for a container's root. It looks from the top of the mount namespace, since the process may
 // have called chroot. mounts are where the container's own are.
 func CheckRoot(pid int, path string, mounts []string) error {
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", pid))

@@ -108,7 +108,7 @@ func (r *Receiver) judgeOverlap(p *place, top status) error {
 	if err != nil {
 		return err
 	}
-	ours, theirs := locate(mounts.of(top), p.path), location{p.proof.Major, p.proof.Minor, p.proof.Inner}
+	ours, theirs := locate(mounts.of(top), p.path), location{system{p.proof.Major, p.proof.Minor}, p.proof.Inner}
 	if ours == theirs {
 		p.doubt = obstacle(remedyRetry, "the hosts share %s, and it was replaced during the move", p.given)
 	} else if !p.flags.has(flagPartial) && (ours.within(theirs) || theirs.within(ours)) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/moby/sys/mountinfo"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
@@ -33,7 +32,9 @@ type users struct {
 
 	mounts map[foreignMount]string
 	table  mountTable
-	peers  map[string]peerUse // by path
+	// bySystem has the same mounts, by their file systems.
+	bySystem map[system]mountTable
+	peers    map[string]peerUse // by path
 
 	// pids are the task's processes in this round, and frozen says that they are stopped for a live move.
 	pids   []int
@@ -86,11 +87,8 @@ var (
 func (u *users) lookAtAll(pids []int) error {
 	began := time.Now()
 	u.mounts, u.peers, u.mature = map[foreignMount]string{}, map[string]peerUse{}, map[string]time.Time{}
-	proc, err := procfs.NewFS(u.task.Recorder.machineProc())
-	if err != nil {
-		return err
-	}
-	err = u.look(pids, false, func(key string) bool {
+	proc := u.task.Recorder.machineProc()
+	err := u.look(pids, false, func(key string) bool {
 		if u.mature[key] = (time.Time{}); isYoung(proc, key) {
 			u.mature[key] = began.Add(youth)
 		}
@@ -101,16 +99,24 @@ func (u *users) lookAtAll(pids []int) error {
 }
 
 // isYoung reports whether a key is that of a process which has just started.
-func isYoung(proc procfs.FS, key string) bool {
-	pid, _ := strconv.Atoi(key)
-	process, err := proc.Proc(pid)
+func isYoung(proc, key string) bool {
+	// A thread's own file spares the kernel a sum over all the others.
+	fd, err := unix.Open(proc+"/"+key+"/task/"+key+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil { // it is a peer, or has ended
 		return false
 	}
+	defer func() { _ = unix.Close(fd) }()
+	var buffer [1024]byte
+	n, _ := unix.Read(fd, buffer[:]) // or else it is taken for young
+	text := buffer[:max(n, 0)]
+	const startField, tick = 19, 10 * time.Millisecond // of those after the name
+	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
+	if len(fields) <= startField {
+		return true
+	}
 	var now unix.Timespec
-	s, err := process.Stat()
-	const tick = 10 * time.Millisecond
-	return cmp.Or(err, unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)) != nil || time.Duration(now.Nano())-time.Duration(s.Starttime)*tick < youth
+	started, err := strconv.ParseInt(string(fields[startField]), 10, 64)
+	return cmp.Or(err, unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)) != nil || time.Duration(now.Nano())-time.Duration(started)*tick < youth
 }
 
 // update looks at those that are new, and now and then at all. While the task is frozen, it looks only for new containers
@@ -140,11 +146,16 @@ func (u *users) look(pids []int, frozen bool, due func(key string) bool) (err er
 	if u.table, err = readMounts(); err != nil {
 		return err
 	}
+	u.bySystem = u.table.bySystem()
 	here, _ := os.Readlink("/proc/self/ns/mnt")
 	first, _ := os.Readlink(u.task.Recorder.machineProc() + "/1/ns/mnt")
+	root, _ := stat("/") // or else no process is passed over for having it
 	seen := map[string]bool{here: true}
 	err = u.eachOther(due, func(other process) {
 		if seen[other.mounts] || frozen && other.hasTasksNetwork() { // as a dump has, which copies the task's mounts
+			return
+		}
+		if other.hasRoot(root) && (u.later || other.isRuntimes()) {
 			return
 		}
 		seen[other.mounts] = u.addMounts(other.dir, other.name(), other.mounts == first)
@@ -170,6 +181,17 @@ type process struct {
 func (p process) name() string {
 	name, _ := os.ReadFile(p.dir + "/comm") // or it has ended
 	return fmt.Sprintf("process %s (%s)", filepath.Base(p.dir), bytes.TrimSpace(name))
+}
+
+func (p process) hasRoot(root status) bool {
+	own, err := statAt(atCwd, p.dir+"/root", cachedOnly)
+	return err == nil && own.inode == root.inode
+}
+
+// isRuntimes reports whether it is runc, which mounts a container's volumes for writing before it makes some read-only.
+func (p process) isRuntimes() bool {
+	name, _ := os.ReadFile(p.dir + "/comm") // or it has ended
+	return string(name) == "runc\n" || bytes.HasPrefix(name, []byte("runc:["))
 }
 
 func (p process) hasTasksNetwork() bool {
@@ -220,9 +242,9 @@ func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
 	if err != nil {
 		return false
 	}
-	theirs, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	theirs, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), func(m *mountinfo.Info) (skip, stop bool) { return isKernels(m), false })
 	shows := func(path string, at location) bool {
-		return slices.ContainsFunc(u.table, func(ours *mountinfo.Info) bool { return within(path, ours.Mountpoint) && locate(ours, path) == at })
+		return slices.ContainsFunc(u.bySystem[at.system], func(ours *mountinfo.Info) bool { return within(path, ours.Mountpoint) && locate(ours, path) == at })
 	}
 	var roots []string // where it has the machine's
 	if isMachines {
@@ -242,12 +264,12 @@ func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
 			rest, ok := below(m.Mountpoint, root)
 			return ok && shows("/"+rest, found.location)
 		}
-		if isKernels(m) || slices.ContainsFunc(roots, usual) {
+		if slices.ContainsFunc(roots, usual) {
 			continue
 		} else if shows(m.Mountpoint, found.location) {
 			found.point = m.Mountpoint
 		}
-		for _, path := range u.table.pathsTo(found.location) {
+		for _, path := range u.bySystem[found.system].pathsTo(found.location) {
 			found.watches = found.watches || Mount{path, m.Mountpoint, found.writes}.watches()
 			found.common = found.common || matchesAny(commonDirs, path)
 		}

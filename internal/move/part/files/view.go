@@ -7,24 +7,51 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
-// CheckMounted fails unless a path still leads to the files that a container's process has mounted from it, at dest and
-// below. The machine may since have replaced the path, or mounted on it. later are where the container's later mounts are.
-func CheckMounted(pid int, path, dest string, later []string) error {
-	top := fmt.Sprintf("/proc/%d/root", pid)
-	err := compareViews(pid, top, path, dest, later)
-	if _, ended := stat(top); absent(ended) || errors.Is(ended, unix.ESRCH) { // as in a cold move
+// A View is what a container's process has mounted, beside the machine's mounts. It reads both once, at the first need.
+type View struct {
+	top          string
+	ours, theirs func() (mountTable, error)
+}
+
+// NewView returns the view of a process.
+func NewView(pid int) View {
+	return View{top: fmt.Sprintf("/proc/%d/root", pid), ours: sync.OnceValues(readMounts), theirs: sync.OnceValues(func() (mountTable, error) {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
+		if err != nil {
+			return nil, err
+		}
+		return mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	})}
+}
+
+// MachinesMount returns the first that the machine has at a path, or nil.
+func (v View) MachinesMount(path string) (*mountinfo.Info, error) {
+	ours, err := v.ours()
+	if at := slices.IndexFunc(ours, func(m *mountinfo.Info) bool { return m.Mountpoint == path }); at >= 0 {
+		return ours[at], nil
+	}
+	return nil, err
+}
+
+// CheckMounted fails unless a path still leads to the files that the process has mounted from it, at dest and below. The
+// machine may since have replaced the path, or mounted on it. later are where the container's later mounts are.
+func (v View) CheckMounted(path, dest string, later []string) error {
+	err := v.compare(path, dest, later)
+	if _, ended := stat(v.top); absent(ended) || errors.Is(ended, unix.ESRCH) { // as in a cold move
 		return nil
 	}
 	return err
 }
 
-func compareViews(pid int, top, path, dest string, later []string) error {
+func (v View) compare(path, dest string, later []string) error {
+	top := v.top
 	inside := func(dest string) string {
 		found, err := securejoin.SecureJoin(top, dest)
 		if err != nil {
@@ -35,10 +62,9 @@ func compareViews(pid int, top, path, dest string, later []string) error {
 	covered := func(at string) bool {
 		return slices.ContainsFunc(later, func(other string) bool { return within(at, inside(other)) })
 	}
-	ours, err := readMounts()
-	text, unread := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
-	theirs, theirErr := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
-	if err := errors.Join(err, unread, theirErr); err != nil {
+	ours, err := v.ours()
+	theirs, theirErr := v.theirs()
+	if err := errors.Join(err, theirErr); err != nil {
 		return err
 	}
 	dest = inside(dest)
@@ -53,7 +79,7 @@ func compareViews(pid int, top, path, dest string, later []string) error {
 		at := filepath.Join(dest, rel)
 		seen, unseen := statAt(atCwd, top+at, cachedOnly)
 		found, _ := statAt(atCwd, filepath.Join(real, rel), cachedOnly)
-		machines := unseen == nil && (isKernels(mountTable(theirs).of(seen)) || !seen.isDir() && !seen.isRegular())
+		machines := unseen == nil && (isKernels(theirs.of(seen)) || !seen.isDir() && !seen.isRegular())
 		if seen.inode != found.inode && !machines && !covered(at) {
 			return obstacle("put them back, or restart the container", "%s no longer leads to the files that the container has at %s", filepath.Join(path, rel), at)
 		}

@@ -2,11 +2,13 @@ package containerd
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/containerd/containerd/v2/client"
 	"github.com/containerd/containerd/v2/core/containers"
@@ -85,12 +87,34 @@ func joinedThrough(later, earlier containers.Container) bool {
 
 // networkOf returns nil for a container that has the machine's network, or is not runc's.
 func networkOf(info containers.Container) *specs.LinuxNamespace {
-	var config specs.Spec
-	if info.Spec == nil || json.Unmarshal(info.Spec.GetValue(), &config) != nil || config.Linux == nil {
+	if info.Spec == nil {
 		return nil
 	}
-	return runc.Namespace(&config, specs.NetworkNamespace)
+	text := info.Spec.GetValue()
+	key := sha256.Sum256(text)
+	networks.Lock()
+	defer networks.Unlock()
+	if found, known := networks.bySpec[key]; known {
+		return found
+	}
+	if networks.bySpec == nil || len(networks.bySpec) >= maxNetworks {
+		networks.bySpec = map[[sha256.Size]byte]*specs.LinuxNamespace{}
+	}
+	var config specs.Spec
+	if json.Unmarshal(text, &config) == nil && config.Linux != nil {
+		networks.bySpec[key] = runc.Namespace(&config, specs.NetworkNamespace)
+	}
+	return networks.bySpec[key]
 }
+
+// networks has networkOf's answers, since each check of each container asks about all the others.
+var networks struct {
+	sync.Mutex
+	bySpec map[[sha256.Size]byte]*specs.LinuxNamespace
+}
+
+// maxNetworks is far more than a host's containers.
+const maxNetworks = 4096
 
 // awaitedByRemover reports whether a `ctr run --rm` waits to delete a container. However late it hears of an exit, it
 // kills and deletes whatever then has the id, so a shelter is not enough.
