@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -151,7 +153,9 @@ func (s *Sender) Diverted() bool {
 // divert chooses the stream's way. Datagrams are quicker for what fits in their window, and tell the target that a stream has begun.
 func (s *Sender) divert() bool {
 	was, open := s.diverted, s.outlet != nil && s.outlet.IsOpen()
-	s.diverted = open && !s.stalled && (was || s.acked > 0 && s.chunks() > s.next+firstWindow)
+	heard := s.acked > 0 && s.chunks() > s.next+firstWindow
+	early := s.Early && s.next > 0 && s.chunks() > firstWindow
+	s.diverted = open && !s.stalled && (was || heard || early)
 	if s.diverted != was {
 		s.stuckSince = time.Time{}
 		s.offer()
@@ -181,14 +185,24 @@ func (s *Sender) watchConduit(now time.Time, m *wire.Handoff) bool {
 type Inlet struct {
 	mouth
 	receiver atomic.Pointer[Receiver]
+
+	mu sync.Mutex
+	// early has the pieces of a state that have overtaken its first datagram.
+	early []Piece
 }
 
 // Serve makes r the move's stream.
 func (in *Inlet) Serve(r *Receiver, isState bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.inlet, r.isState = in, isState
+	r.mu.Unlock()
 	in.receiver.Store(r)
+	for _, p := range in.early {
+		in.add(p) // After one that is unsound, the conduit's next leaves a gap.
+	}
+	in.early = nil
 }
 
 // Open begins a conduit. wake is called when the Receipt or the room has changed, and must neither block nor call the inlet.
@@ -196,10 +210,12 @@ func (in *Inlet) Open(wake func()) { in.wake.Store(&wake) }
 
 // HasRoom reports whether the conduit may Add a piece.
 func (in *Inlet) HasRoom() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	r := in.receiver.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.limit() > r.next()
+	return in.early == nil && r.limit() > r.next()
 }
 
 // An Intake is what Add has done with a piece.
@@ -212,12 +228,23 @@ type Intake struct {
 
 // Add takes the next piece. It reports false for one that no sound source sends.
 func (in *Inlet) Add(p Piece) (took Intake, ok bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.add(p)
+}
+
+func (in *Inlet) add(p Piece) (took Intake, ok bool) {
 	r := in.receiver.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p.State != r.isState {
-		return took, r.isState
-	} else if p.Offset > r.received || !r.learn(p) {
+	switch {
+	case p.State && !r.isState:
+		p.Data = bytes.Clone(p.Data)
+		in.early = append(in.early, p)
+		return took, true
+	case p.State != r.isState:
+		return took, true
+	case p.Offset > r.received || !r.learn(p):
 		return took, false
 	}
 	r.piped, r.diverted = p.Offset+uint64(len(p.Data)), true

@@ -27,8 +27,11 @@ const (
 type Sender struct {
 	// Budget, if it is set before Writer is called, paces that.
 	Budget *Budget
-	paced  atomic.Bool
-	wake   func(now time.Time)
+	// Early lets a state take an open conduit before the target has answered, which saves its freeze a round trip. A target
+	// of 0.6 would hang up.
+	Early bool
+	paced atomic.Bool
+	wake  func(now time.Time)
 
 	mu sync.Mutex // guards what the writer and the conduit use
 	diversion
@@ -206,7 +209,7 @@ func (s *Sender) Next(now time.Time, m *wire.Handoff) bool {
 func (s *Sender) Probe(now time.Time, m *wire.Handoff) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.diverted || s.acked == s.next {
+	if s.diverted && s.acked > 0 || s.acked == s.next { // Only a datagram begins a stream.
 		return s.acked == s.chunks() && s.sendTail(m)
 	}
 	s.transmit(now, s.acked, m)
