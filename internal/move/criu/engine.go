@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"sync"
 
@@ -76,8 +77,8 @@ func (p *Pipeline) rememberRefusal(t mover.Task) {
 
 // planStandbys returns the departures of some running trees, which the caller must close. Its error says why CRIU must
 // carry them.
-func (p *Pipeline) planStandbys(t mover.Task, trees []Tree) (all departures, err error) {
-	if err := p.checkMayUseStandbys(t, trees); err != nil {
+func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
+	if err := p.checkMayUseStandbys(trees); err != nil {
 		return nil, err
 	}
 	for _, tree := range trees {
@@ -91,7 +92,7 @@ func (p *Pipeline) planStandbys(t mover.Task, trees []Tree) (all departures, err
 	return all, nil
 }
 
-func (p *Pipeline) checkMayUseStandbys(t mover.Task, trees []Tree) error {
+func (p *Pipeline) checkMayUseStandbys(trees []Tree) error {
 	if err := wantsStandby(); err != nil {
 		return err
 	}
@@ -108,17 +109,15 @@ func (p *Pipeline) checkMayUseStandbys(t mover.Task, trees []Tree) error {
 	if len(refusals) >= standbyTries {
 		return errors.New(refusals[len(refusals)-1])
 	}
-	return p.inNetwork(t, checkNoLoop)
+	return nil
 }
 
-// checkNoLoop fails if the calling thread's namespace has a connection over loopback, whose ends would go on talking while
-// they were read.
-func checkNoLoop() error {
-	loops, err := listLoops()
-	if len(loops) > 0 {
-		return fmt.Errorf("a standby cannot carry the task's connection to its own %v", loops[0].peer)
+// admitConnection fails for one over loopback, whose ends would go on talking while they were read.
+func admitConnection(local, remote netip.AddrPort) error {
+	if loops(local.Addr(), remote.Addr()) {
+		return fmt.Errorf("it has a connection to its own port %d", remote.Port())
 	}
-	return err
+	return nil
 }
 
 func engineFor(notStandby error) mover.Engine {

@@ -168,7 +168,7 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 func (p *Pipeline) readyEngine(ctx context.Context, t mover.Task) error {
 	p.closePages()
 	var notStandby error
-	p.departures, notStandby = p.planStandbys(t, p.trees)
+	p.departures, notStandby = p.planStandbys(p.trees)
 	p.engine = engineFor(notStandby)
 	for _, d := range p.departures {
 		if err := d.workload.begin(); err != nil {

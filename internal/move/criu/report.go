@@ -26,7 +26,7 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 	for o := range p.failures(t, trees, running) {
 		report.Obstacles = append(report.Obstacles, o)
 	}
-	departures, notStandby := p.planStandbys(t, trees)
+	departures, notStandby := p.planStandbys(trees)
 	departures.close()
 	report.Engine = engineFor(notStandby)
 	parts := []any{p.workload}

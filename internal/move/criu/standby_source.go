@@ -59,7 +59,7 @@ func planDeparture(host standbyHost, tree Tree) (*standbyDeparture, error) {
 		return nil, err
 	}
 	d := &standbyDeparture{workload: workload}
-	d.options = standby.SourceOptions{Streams: workload.streams(), BeforeRepair: workload.hold}
+	d.options = standby.SourceOptions{Streams: workload.streams(), AdmitConnection: admitConnection, BeforeRepair: workload.hold}
 	_, d.options.Contained = host.(*Container)
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
@@ -158,7 +158,6 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 			return d.workload.check(tree)
 		}))
 	}
-	own.Go(stamped("source: loopback checked", func() error { return p.inNetwork(t, checkNoLoop) }))
 	shared.Go(stamped("source: carried", sendRest))
 	shared.Go(func() error { return p.sendOutskirts(t, out) })
 	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/engine/containerd"
 	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
 )
@@ -179,10 +181,32 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 			return err
 		}
 	}
+	signalled, err := passSignals(p.Note)
+	if err != nil {
+		return err
+	}
 	if err := m.Inner.PrepareCheckpoint(ctx, t, preface); err != nil {
 		return err
 	}
+	for i := 0; i < len(signalled) && !t.Cold; i++ {
+		if err := signalled[i].HoldSignals(ctx); err != nil {
+			return err
+		}
+	}
 	return m.quiesce(ctx, t, p.Note)
+}
+
+// passSignals lets a note's containers get signals while they are copied, and returns their records.
+func passSignals(n *transit.Note) ([]*wrapper.Record, error) {
+	if n == nil {
+		return nil, nil
+	}
+	all, err := wrapper.Records()
+	all = slices.DeleteFunc(all, func(r *wrapper.Record) bool { return !n.Governs(r.Ref) })
+	for _, r := range all {
+		err = errors.Join(err, r.PassSignals())
+	}
+	return all, err
 }
 
 func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[any], err error) {

@@ -109,6 +109,8 @@ func (c call) run() (err error) {
 		return c.execInPod(known)
 	case known.Waiting():
 		return c.answerForStandIn(known)
+	case c.signalsSoftly():
+		return c.signal(known)
 	case c.verb == "ps" && known.Engine == transit.Containerd && known.Stopping() && inCold(known.Ref, transit.Leaving):
 		return listHeld(known)
 	}
