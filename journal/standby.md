@@ -126,7 +126,7 @@ What went wrong:
 
 - The carrier of files took the standby for another container that uses the task's volumes, and refused every move that had one.
 - One move in five of a drain was refused because its source seemed to lack an IPC namespace. An older helper locked whichever thread it was on, and now and then left the mover's first thread in the container's.
-- A task that CRIU had moved was refused for its scheduler's slice, and then for lacking a session keyring. Both are carried now. It is still refused for the keep-alive times that CRIU sets.
+- A task that CRIU had moved was refused for its scheduler's slice, and then for lacking a session keyring. Then it was refused for the keep-alive times that CRIU sets. All are carried now.
 
 ## Speed, in order
 

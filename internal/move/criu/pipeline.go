@@ -337,6 +337,7 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		streams[standbyStream(p.trees[i])] = a.receiveRounds
 	}
 	streams[rulesStream] = func(from io.Reader) error {
+		p.urgency.begin(t) // They come at the turn, so the last rounds need not wait for a core.
 		if err := p.receiveRules(from); err != nil {
 			return err
 		}

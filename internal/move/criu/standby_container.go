@@ -41,6 +41,9 @@ func (c *Container) standbySource(tree Tree) (standbySource, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNoInnerCgroup(state); err != nil {
+		return nil, fmt.Errorf("a standby cannot carry container %s: %w", m.ID, err)
+	}
 	m.Stdio = state.Streams
 	if m.freezer, err = newFreezer(state.FreezerDir()); err != nil {
 		return nil, err
@@ -67,6 +70,20 @@ func (m *member) checkFitsStandby() error {
 		return errors.New("it has hooks for its start, which would run again")
 	}
 	return m.checkNoTerminal()
+}
+
+// checkNoInnerCgroup fails if a container has made cgroups, which only CRIU carries.
+func checkNoInnerCgroup(state *runc.State) error {
+	for _, dir := range state.Cgroups {
+		var s unix.Stat_t
+		if err := unix.Stat(dir, &s); err != nil && !errors.Is(err, unix.ENOENT) { // runc lists some that it has not made.
+			return &os.PathError{Op: "stat", Path: dir, Err: err}
+		}
+		if s.Nlink > 2 {
+			return fmt.Errorf("it has a cgroup below %s", dir)
+		}
+	}
+	return nil
 }
 
 // bindPoints returns where the container sees paths of the machine.
@@ -142,7 +159,16 @@ func (c *Container) checkUnchanged(t mover.Task) error {
 	return atOnce(
 		func() error { return checkNoStranger(t, c.found) },
 		func() error { return c.each(func(m *member) error { return m.checkLimitsUnchanged(m.root) }) },
+		func() error { return c.each((*member).checkStillNoInnerCgroup) },
 	)
+}
+
+func (m *member) checkStillNoInnerCgroup() error {
+	state, err := m.runtime.ReadState(m.ID)
+	if err != nil {
+		return err
+	}
+	return mover.Fallback(checkNoInnerCgroup(state))
 }
 
 func (c *Container) isPrivileged() bool {
