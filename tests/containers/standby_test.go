@@ -48,6 +48,16 @@ func (m *machine) runInside(namespaces string, command ...string) {
 	m.run(append([]string{"sh", "-ec", `exec nsenter --target "$(runc --root /run/containerd/runc/default ps --format json web | tr -d '[]')" "$@"`, "sh", namespaces}, command...)...)
 }
 
+func (m *machine) makeInnerCgroup() {
+	m.Helper()
+	state := m.run("cat", "/run/containerd/runc/default/web/state.json")
+	dir := regexp.MustCompile(`"(?:pids)?":"(/sys/fs/cgroup/[^"]+)"`).FindStringSubmatch(state)
+	if dir == nil {
+		m.Fatalf("runc's state names no cgroup: %s", state)
+	}
+	m.run("mkdir", dir[1]+"/inner")
+}
+
 func TestAStandbyCarriesAContainerAndItsSurroundings(t *testing.T) {
 	for name, start := range runtimes {
 		t.Run(name, func(t *testing.T) {
@@ -95,6 +105,7 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 	}{
 		{"at the target", "the setting kernel/msgmax=1234", func(m *machine) { m.runInside("--ipc", "sh", "-c", "echo 1234 >/proc/sys/kernel/msgmax") }, nil},
 		{"in the freeze", "System V semaphore", nil, func(m *machine) { m.runInside("--ipc", "ipcmk", "--semaphore", "1") }},
+		{"at its turn", "a cgroup below", nil, (*machine).makeInnerCgroup},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s, id := runtimes["containerd"](t, withStandbys)
