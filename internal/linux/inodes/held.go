@@ -37,7 +37,7 @@ type lister struct {
 var loadLister = sync.OnceValues(func() (*lister, error) {
 	b := peek.NewBuilder()
 	if !b.Has("bpf_iter_seq_task_common", "pid") {
-		return nil, errors.New("listing one process's files needs Linux 6.1, with BTF")
+		return nil, errNoIterator
 	}
 	l := &lister{count: b.Find("file", "f_count", "f_ref")}
 	if b.Has("file", "f_ref") {

@@ -96,6 +96,7 @@ var loadCounter = sync.OnceValues(func() (counter, error) {
 func Load() {
 	_, _ = loadCounter()
 	_, _ = loadLister()
+	_, _ = loadSieve()
 }
 
 // ask takes a descriptor of the caller's.

@@ -46,6 +46,9 @@ func (s suspect) needsConnection() bool { return s.evident && s.changeable }
 // listSuspects returns a process's, and the same as package sqlite takes them.
 func listSuspects(p process) (all []suspect, files map[int]sqlite.File, err error) {
 	code, names := sync.OnceValues(func() (sqlite.Code, error) { return sqlite.FindCode(p.pid) }), map[string]bool{}
+	if p.descriptors, err = listButSockets(p.pid, p.status); err != nil {
+		return nil, nil, err
+	}
 	err = eachDescriptor(Tree{still: []process{p}}, func(d descriptor) error {
 		if !strings.HasPrefix(d.name, "/") {
 			return nil

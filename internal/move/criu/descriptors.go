@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/inodes"
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -119,6 +120,19 @@ func listDescriptors(pid int, s status) ([]descriptor, error) {
 		return nil, err
 	}
 	slices.Sort(numbers)
+	return nameDescriptors(pid, s, numbers)
+}
+
+// listButSockets is listDescriptors for a caller that wants no sockets. It omits them if the kernel can.
+func listButSockets(pid int, s status) ([]descriptor, error) {
+	numbers, err := inodes.AllButSockets(pid)
+	if err != nil {
+		return listDescriptors(pid, s)
+	}
+	return nameDescriptors(pid, s, numbers)
+}
+
+func nameDescriptors(pid int, s status, numbers []int) ([]descriptor, error) {
 	return spread(numbers, func(share []int) (all []descriptor, err error) {
 		dir, _ := unix.Open(descriptorsDir(pid), unix.O_PATH|unix.O_CLOEXEC, 0) // or nameOf meets the failure
 		defer func() { _ = unix.Close(dir) }()

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/internal/linux/inodes"
 )
 
@@ -30,7 +32,36 @@ type hold struct {
 // skipPrivate leaves out private mappings, which are many.
 //
 // The list is exact only if the process has stopped. It can miss a mapping that mremap moves, or that mprotect divides.
-func holdsOf(process string, skipPrivate bool) (all []hold) {
+func holdsOf(process string, skipPrivate bool) []hold {
+	return holdsAmong(descriptorsOf(process).each, process, skipPrivate)
+}
+
+// descriptorsOf returns the first thread's list, since a dump may cover the process's own.
+func descriptorsOf(process string) spot {
+	return spot{dir: atCwd, name: process + "/task/" + filepath.Base(process) + "/fd"}
+}
+
+// eachButSockets visits the descriptors of one of the caller's processes. It skips sockets if the kernel can.
+func eachButSockets(pid int, visit func(link spot) error) error {
+	list := descriptorsOf(fmt.Sprint("/proc/", pid))
+	numbers, err := inodes.AllButSockets(pid)
+	if err != nil {
+		return list.each(visit)
+	}
+	dir, err := list.open(unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = dir.Close() }()
+	for _, number := range numbers {
+		if err := visit(spot{dir: int(dir.Fd()), name: strconv.Itoa(number)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func holdsAmong(eachDescriptor func(func(link spot) error) error, process string, skipPrivate bool) (all []hold) {
 	add := func(link spot) error {
 		path, err := link.readlink()
 		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
@@ -46,7 +77,7 @@ func holdsOf(process string, skipPrivate bool) (all []hold) {
 		}
 		return nil
 	}
-	_ = spot{dir: atCwd, name: process + "/task/" + filepath.Base(process) + "/fd"}.each(add) // a dump may cover the process's own list
+	_ = eachDescriptor(add)
 	_ = add(spot{dir: atCwd, name: process + "/cwd"})
 	maps, _ := os.ReadFile(process + "/maps")
 	type mappedFile struct {
@@ -88,7 +119,8 @@ func holdsOf(process string, skipPrivate bool) (all []hold) {
 func holdsOfAll(pids []int) (all []hold) {
 	for _, pid := range pids {
 		writable := sync.OnceValues(func() (map[uint64]bool, error) { return inodes.WritableMappings(pid) })
-		for _, h := range holdsOf(fmt.Sprint("/proc/", pid), false) {
+		descriptors := func(visit func(spot) error) error { return eachButSockets(pid, visit) }
+		for _, h := range holdsAmong(descriptors, fmt.Sprint("/proc/", pid), false) {
 			if h.sharedAt != 0 && !h.writes {
 				starts, err := writable()
 				h.writes, h.unsure = starts[h.sharedAt], err != nil
