@@ -75,9 +75,8 @@ Each of these can give a wrong answer, and must be carried or refused before the
 2. **A wait with a relative timeout starts again,** and so ends late, at the target. A timed `epoll_wait` also does so at the source, at each stop. The CRIU path has the deadlines (`hidden.Thread.Restart`); use its way.
 3. **Mapped files are trusted by their paths,** and open files by path and size. A mapped file that `part/files` replaces after a round stays the old one in the standby.
 4. **Files are opened with the standby's privileges,** before it drops them, so `f_cred` is root's.
-5. **Nothing keeps the source stopped after `Freeze`.** If its mover dies after the commit, it runs again. See the wiring.
-6. A signal that reaches the source after the last round is lost, and an edge-triggered watch may report once more.
-7. The processors' features are not compared, except for the size of their registers.
+5. A signal that is sent to the source's process id after the last round is lost, as it is with CRIU.
+6. The processors' features are not compared, except for the size of their registers.
 
 One trial compared thirteen of the table's rows with `internal/linux/kernelstate`, which was written at the same time. It took about 1 ms for both snapshots of a small process, and would have refused every one, for these differences:
 
@@ -114,6 +113,9 @@ The code is `internal/move/criu/{engine,standby_*,surroundings,outskirts}.go`. T
 | A small tmpfs, and the host's name | Sent before the rounds, and again in the freeze only if they have changed. | |
 | A large tmpfs | It arrives with the files, and takes the place of runc's empty one before the exec. | A bind mount in the configuration. runc would remember it, and mislead a later dump. |
 | Routes, network settings, limits, strangers in the namespace | Read at the task's turn, beside the last rounds, unless it has `CAP_NET_ADMIN` or a firewall. Stopping a task does not stop its operator, so the freeze was never exact for these. They are read again if the freeze comes over 100 ms later. | In the freeze, where they took 4 ms at the source and 1.6 at the target. |
+| A signal in the freeze, with either engine | `perch-runc kill` waits from just before the freeze until the move has ended. It then sends the signal, or fails because the container has left. Before that, 9 of 250 were lost in 6 moves. | Forwarding it to the target. The runtime that sent it no longer has that container, so its `stop` would end one elsewhere. |
+| The last round's way | Its first MiB leaves as it is written. It takes an open conduit without waiting for the target's first answer, and the target keeps one piece that overtakes the first datagram. | Waiting for that answer, which is a round trip for every state of over one window. Release 0.6 needs it. |
+| A server's sockets, in the files' round and the search for SQLite | One BPF iterator lists the other descriptors. | `readlink` on each, which took 45 and 20 ms of the freeze for 10,000 connections. |
 
 A client's longest wait in ms, for redis under containerd through the real agents: `BenchmarkStall`, on four cores of a machine whose other cores were busy. Each row is one run, and adds to the one above.
 
@@ -121,6 +123,7 @@ A client's longest wait in ms, for redis under containerd through the real agent
 |---|---|---|
 | First wiring, without the witness (5 moves) | 23.6 | 26.4 |
 | Routes, settings, limits and strangers out of the freeze; unchanged surroundings not sent; a faster scan of pages (9 moves) | 11.3 | 16.5 |
+| The witness (15 moves) | 11.3 | 21.2 |
 
 What went wrong:
 
@@ -128,11 +131,11 @@ What went wrong:
 - One move in five of a drain was refused because its source seemed to lack an IPC namespace. An older helper locked whichever thread it was on, and now and then left the mover's first thread in the container's.
 - A task that CRIU had moved was refused for its scheduler's slice, and then for lacking a session keyring. Then it was refused for the keep-alive times that CRIU sets. All are carried now.
 
+**A program of `perch run` still goes by CRIU.** Its standby would be the supervisor's child, with its source's id, and it has no cgroup whose freezer could hold either copy. So it needs a new call of the supervisor, which running ones lack, and the brake in the freezer's place. The interfaces are `standbyHost`, `standbySource` and `standbyTarget`.
+
 ## Speed, in order
 
 1. Restore idle connections and their watches ahead, and send only those whose record has changed. The records already hold what that needs.
 2. Read watches by BPF, from each file. `kcmp` walks the set for each watch.
 3. Stop threads on several tracers, the idle ones first, and send idle threads' registers ahead.
 4. Copy scattered pages with one call, and on several threads.
-
-The engine is commit adcb16b6. It was taken out again at once, since it changes code that CRIU's moves use, and neither `tests/memory` nor the scripts have run with it. Cherry-pick it to go on.

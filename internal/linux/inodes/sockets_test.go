@@ -11,7 +11,7 @@ import (
 
 func TestOnlySocketsAreLeftOut(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("needs root")
+		t.Skip("BPF needs root")
 	}
 	socket := os.NewFile(uintptr(must(unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))), "socket")
 	defer func() { _ = socket.Close() }()
