@@ -171,6 +171,8 @@ func (t *Standby) start(p preface) (err error) {
 	t.stub.add(unix.SYS_MUNMAP, reserved.End, highestAddress-reserved.End)
 	own.move(t.stub, p.VDSO.Start)
 	fillStreams(t.stub)
+	// A launcher in Go, as runc is, may leave its own preemption pending across its exec. Setting the default action drops that.
+	t.stub.add(unix.SYS_RT_SIGACTION, uint64(unix.SIGURG), t.stub.place(bytesOf(new([4]uint64))), 0, signalSetSize)
 	return t.stub.run(pid)
 }
 
