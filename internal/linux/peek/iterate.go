@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -14,12 +15,17 @@ import (
 // OfProcess runs an iterator over one process, and returns the records that it writes. T must have no pointers.
 // It finds nothing if the process has gone. Before Linux 6.1, the kernel runs it over every process.
 func OfProcess[T any](iterator *ebpf.Program, pid int) ([]T, error) {
-	return iterate[T](iterator, [4]uint32{1: uint32(pid)})
+	return OfProcessInto[T](nil, iterator, pid)
+}
+
+// OfProcessInto is OfProcess, and uses the room of an earlier result.
+func OfProcessInto[T any](room []T, iterator *ebpf.Program, pid int) ([]T, error) {
+	return iterate(room, iterator, [4]uint32{1: uint32(pid)})
 }
 
 // OfThread is like OfProcess, for one thread.
 func OfThread[T any](iterator *ebpf.Program, tid int) ([]T, error) {
-	return iterate[T](iterator, [4]uint32{0: uint32(tid)})
+	return iterate[T](nil, iterator, [4]uint32{0: uint32(tid)})
 }
 
 // Call runs a program from [Builder.LoadCallable] with a record as its context, which the program may change. T must have no
@@ -40,7 +46,7 @@ func Call[T any](program *ebpf.Program, record *T) error {
 }
 
 // iterate takes a filter for which the library has no option.
-func iterate[T any](iterator *ebpf.Program, only [4]uint32) ([]T, error) {
+func iterate[T any](room []T, iterator *ebpf.Program, only [4]uint32) ([]T, error) {
 	request := struct {
 		program, _, kind, _ uint32
 		only                *[4]uint32
@@ -60,16 +66,17 @@ func iterate[T any](iterator *ebpf.Program, only [4]uint32) ([]T, error) {
 		return nil, err
 	}
 	defer func() { _ = records.Close() }()
-	return readRecords[T](records)
+	return readRecords(room, records)
 }
 
 // readRecords reads straight into its result, which may be megabytes. The kernel gives at most 32 KiB at a time.
-func readRecords[T any](from io.Reader) ([]T, error) {
+func readRecords[T any](room []T, from io.Reader) ([]T, error) {
 	size := int(unsafe.Sizeof(*new(T)))
-	all := make([]T, 1+4096/size)
+	all := slices.Grow(room[:0], 2+4096/size)
+	all = all[:cap(all)]
 	for filled := 0; ; {
 		if filled == len(all)*size {
-			all = append(all, make([]T, 3*len(all))...)
+			all = append(all, make([]T, len(all))...)
 		}
 		n, err := from.Read(unsafe.Slice((*byte)(unsafe.Pointer(&all[0])), len(all)*size)[filled:])
 		filled += n

@@ -185,21 +185,14 @@ func fromBytes[T any](b []byte) []T {
 	return all
 }
 
-// register has new areas tracked. An area that is registered in part is cut in two, which fails its mremap. So each call
-// covers all that lies between two areas that cannot be registered.
+// register has new areas tracked.
 func register(writes *precopy.Writes, records []areaRecord) {
-	const lowestAddress = 64 << 10
-	start, due := uint64(lowestAddress), false
-	for _, r := range append(slices.Clip(records), areaRecord{Start: highestAddress, Flags: vmShared}) {
-		if r.Flags&vmShared == 0 && !r.isKernels() {
-			due = due || r.Flags&vmTracked == 0
-			continue
-		}
-		if due {
-			writes.Register(precopy.Span{Start: start, End: r.Start})
-		}
-		start, due = r.End, false
+	listed := make([]precopy.Listed, len(records))
+	for i := range records {
+		r := &records[i]
+		listed[i] = precopy.Listed{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags, IsKernels: r.isKernels()}
 	}
+	writes.Register(listed)
 }
 
 func (k *areaKind) receive(t *Standby) error {

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/rlimit"
 )
 
 // A container starts each copy of a task as runc would: with few capabilities, new pipes for its output, and a
@@ -140,5 +142,24 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOnlyALimitThatFollowsMemoryIsLowered(t *testing.T) {
+	if rlimit.MayRaise() {
+		t.Skip("this mover may raise limits")
+	}
+	k, c := startContainer(t, 0, compile(t, "contained"), "idle-threads", "1")
+	k.expectKept()
+	lower := unix.Rlimit{Cur: 900, Max: 1000}
+	k.launched = func(standby int) { check(unix.Prlimit(standby, unix.RLIMIT_NOFILE, &lower, nil)) }
+	k.mustRefuse("cannot be raised")
+	check(unix.Prlimit(k.pid, unix.RLIMIT_NPROC, &unix.Rlimit{Cur: 800, Max: 2000}, nil))
+	k.launched = func(standby int) { check(unix.Prlimit(standby, unix.RLIMIT_NPROC, &lower, nil)) }
+	k.moveContainer(c)
+	var has unix.Rlimit
+	check(unix.Prlimit(k.pid, unix.RLIMIT_NPROC, nil, &has))
+	if has != (unix.Rlimit{Cur: 800, Max: 1000}) {
+		t.Errorf("its limit is %v", has)
 	}
 }

@@ -183,7 +183,9 @@ func (k *processKind) receive(t *Standby) error {
 	for command := range eachBit(wanted.Membarrier &^ had.Membarrier) { // Each may wait for RCU, which the freeze must not.
 		t.stub.add(unix.SYS_MEMBARRIER, 1<<command)
 	}
-	if t.frozen {
+	// This must not wait for the freeze. A reader of the standby's cmdline would reach for its first stack, and so might grow the
+	// source's down to there.
+	if t.frozen || wanted.Layout != had.Layout {
 		const keepProgram = 0xffffffff << 32
 		vector := [2]uint64{t.stub.place(m.Auxiliary), keepProgram | uint64(len(m.Auxiliary))}
 		layout := slices.Concat(bytesOf(&wanted.Layout), bytesOf(&vector))

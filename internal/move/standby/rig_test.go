@@ -69,6 +69,8 @@ type task struct {
 	runtime func(*syscall.ProcAttr)
 	// prepare runs on the thread that launches the standby.
 	prepare func() error
+	// launched sees the standby before the engine does.
+	launched func(standby int)
 	// link stands between the source and the stream, beforeFreeze follows the rounds, and beforeRelease sees both copies.
 	link          func(io.Writer) io.Writer
 	beforeFreeze  func()
@@ -244,7 +246,11 @@ func (k *task) launcher(namespace netns.NsHandle) Launcher {
 		check(id.UnshareClocks())
 		how := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Ptrace: true, Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWIPC}}
 		k.runtime(how)
-		return syscall.ForkExec(id.Program, []string{id.Program}, how)
+		pid, err := syscall.ForkExec(id.Program, []string{id.Program}, how)
+		if err == nil && k.launched != nil {
+			k.launched(pid)
+		}
+		return pid, err
 	}
 }
 

@@ -55,8 +55,9 @@ type Standby struct {
 	credentials credentials
 	// founder is a thread that still has the first credentials, and founderID its own id unless it is the first thread.
 	founder, founderID int
-	// limits are those on resources that the standby has now.
-	limits [16][2]uint64
+	// limits are those on resources that the standby has now, and hostLimits has a bit for each that stays its host's.
+	limits     [16][2]uint64
+	hostLimits uint64
 	// connections are the descriptors that would tell their peers of a close, and changed those that the last round with an
 	// observation has made or renewed.
 	connections, changed map[int]bool

@@ -5,6 +5,8 @@ package standby
 import (
 	"sync"
 
+	"github.com/cilium/ebpf"
+
 	"perch.example/perch/internal/linux/peek"
 )
 
@@ -16,13 +18,18 @@ type survey struct {
 }
 
 // surveyKind starts the round's survey. A frozen process's lists are read all at once, while the first kinds do their work.
-type surveyKind struct{}
+// It keeps their room, since to allocate a megabyte costs as much as to fill it.
+type surveyKind struct {
+	areas    []areaRecord
+	threads  []threadRecord
+	contexts []contextRecord
+}
 
-func (surveyKind) send(s *Source) error {
+func (k *surveyKind) send(s *Source) error {
 	s.survey = survey{
-		listAreas:    sync.OnceValues(func() ([]areaRecord, error) { return peek.OfProcess[areaRecord](s.engine.areas, s.pid) }),
-		listThreads:  sync.OnceValues(func() ([]threadRecord, error) { return s.engine.listThreads(s.pid) }),
-		listContexts: sync.OnceValues(func() ([]contextRecord, error) { return peek.OfProcess[contextRecord](s.engine.contexts, s.pid) }),
+		listAreas:    lister(&k.areas, s.engine.areas, s.pid),
+		listThreads:  lister(&k.threads, s.engine.threads, s.pid),
+		listContexts: lister(&k.contexts, s.engine.contexts, s.pid),
 	}
 	if s.frozen {
 		begin(s.listThreads)
@@ -35,9 +42,17 @@ func (surveyKind) send(s *Source) error {
 	return err
 }
 
+// lister returns a function that reads a list at its first call.
+func lister[T any](room *[]T, iterator *ebpf.Program, pid int) func() ([]T, error) {
+	return sync.OnceValues(func() (_ []T, err error) {
+		*room, err = peek.OfProcessInto(*room, iterator, pid)
+		return *room, err
+	})
+}
+
 // begin starts a function that keeps its results for whoever calls it next.
 func begin[T any](once func() (T, error)) {
 	go func() { _, _ = once() }()
 }
 
-func (surveyKind) receive(*Standby) error { return nil }
+func (*surveyKind) receive(*Standby) error { return nil }

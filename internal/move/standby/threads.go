@@ -100,7 +100,11 @@ type thread struct {
 // listThreads leaves out those that are ending.
 func (e *Engine) listThreads(pid int) ([]threadRecord, error) {
 	records, err := peek.OfProcess[threadRecord](e.threads, pid)
-	return slices.DeleteFunc(records, func(r threadRecord) bool { return r.Flags&exiting != 0 || r.ownID() == 0 }), err
+	return withoutEnding(records), err
+}
+
+func withoutEnding(records []threadRecord) []threadRecord {
+	return slices.DeleteFunc(records, func(r threadRecord) bool { return r.Flags&exiting != 0 || r.ownID() == 0 })
 }
 
 func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
@@ -144,6 +148,7 @@ func (endedKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
+	records = withoutEnding(records)
 	if len(records) == 0 || records[0].idAt(s.engine.level) != s.pid {
 		return refuse("the first has ended")
 	}

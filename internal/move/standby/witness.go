@@ -155,7 +155,7 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 		return refuse("%v", err)
 	}
 	if t.frozen {
-		return refuseDifferences(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen))
+		return refuseDifferences(slices.DeleteFunc(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen), t.isHostLimit))
 	}
 	return k.judgeRound(t, kernelstate.Compare(k.source, &k.own, kernelstate.Running))
 }

@@ -33,7 +33,11 @@ const (
 	shadowStack  areaFlags = 1 << 37
 	droppable    areaFlags = 1 << 40
 
-	unregistrable = mayBeShared | frameMap | deviceIO | hugeTLB | shadowStack | droppable
+	mayBeWritten areaFlags = 1 << 5
+	fixedSize    areaFlags = 1 << 18
+	mixedMap     areaFlags = 1 << 28
+
+	unregistrable = frameMap | fixedSize | mixedMap | deviceIO | hugeTLB | shadowStack | droppable
 )
 
 // flagNames has all that CRIU reads in smaps.

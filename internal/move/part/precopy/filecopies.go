@@ -44,12 +44,25 @@ func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) 
 		}
 	}
 	if frozen {
-		clean = c.stillMarked(t, clean)
+		return data, c.stillMarked(t, clean), nil
 	}
-	return data, clean, nil
+	return data, c.marked(clean), nil
 }
 
-// mark takes a span's pages as they are sent. If the file cannot be read they have no marks, and the freeze sends them.
+// marked leaves out the pages whose file could not be read, as when their area had just merged, so that the next round
+// sends them again and not the freeze.
+func (c *fileCopies) marked(pages set) (marked set) {
+	for _, s := range pages {
+		for at := s.Start; at < s.End; at += page {
+			if _, has := c.marks[at]; has {
+				marked.add(Span{at, at + page})
+			}
+		}
+	}
+	return marked
+}
+
+// mark takes a span's pages as they are sent. If the file cannot be read they have no marks.
 func (c *fileCopies) mark(s Span, pages []byte) {
 	for _, a := range overlapping(c.areas, s) {
 		part := Span{max(s.Start, a.Start), min(s.End, a.End)}

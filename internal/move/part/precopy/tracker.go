@@ -256,21 +256,13 @@ func displaced(old, runs []Staged) (moved set) {
 	return moved
 }
 
-// register has the kernel follow new areas. Any may have grown since it was listed, and one that is registered in part is cut
-// in two, which fails its mremap. So each call covers all that lies between two areas that cannot be registered.
+// register has the kernel follow new areas.
 func (t *tracker) register(areas []area) {
-	const lowest, highest = 64 << 10, 1<<47 - page
-	start, due := uint64(lowest), false
-	for _, a := range append(slices.Clip(areas), area{Span: Span{highest, highest}, flags: unregistrable}) {
-		if a.flags&unregistrable == 0 && !a.kernels() {
-			due = due || a.anonymous() && a.flags&registered == 0
-			continue
-		}
-		if due {
-			_ = t.faults.register(Span{start, a.Start}) // or such an area has come since, and the next round goes round it
-		}
-		start, due = a.End, false
+	listed := make([]Listed, len(areas))
+	for i, a := range areas {
+		listed[i] = Listed{a.Span, uint64(a.flags), a.kernels()}
 	}
+	t.faults.registerNew(listed)
 }
 
 // noteSmall finds the areas that have asked not to get huge pages.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -110,6 +111,31 @@ func (u *userfault) takeMoved() set {
 	moved := setOf(u.moved...)
 	u.moved = nil
 	return moved
+}
+
+// A Listed is an area as it was a moment ago. Flags are the kernel's, and IsKernels is true of the vDSO and its like.
+type Listed struct {
+	Span
+	Flags     uint64
+	IsKernels bool
+}
+
+// registerNew follows the areas that are not yet. Any may have grown since it was listed, and one that is registered in
+// part is cut in two, which fails its mremap. So each call covers all that lies between two areas that cannot be registered,
+// even shared ones, whose writes are of no interest. If one of those two has grown, the call fails before it cuts anything.
+func (u *userfault) registerNew(areas []Listed) {
+	const lowest, highest = 64 << 10, 1<<47 - page
+	start, due := uint64(lowest), false
+	for _, a := range append(slices.Clip(areas), Listed{Span: Span{highest, highest}, IsKernels: true}) {
+		if flags := areaFlags(a.Flags); flags&mayBeWritten != 0 && flags&unregistrable == 0 && !a.IsKernels {
+			due = due || flags&registered == 0
+			continue
+		}
+		if due {
+			_ = u.register(Span{start, a.Start}) // or such an area has come since, and the next round goes round it
+		}
+		start, due = a.End, false
+	}
 }
 
 func (u *userfault) register(s Span) error {

@@ -57,8 +57,8 @@ func FollowWrites(pid int) (*Writes, error) {
 	return &Writes{tracker: t, kernel: k, copies: fileCopies{pid: pid, marks: map[uint64]copyMark{}}}, nil
 }
 
-// Register follows every area in a span, which may have gaps. An area that it fails for is sent whole in the freeze.
-func (w *Writes) Register(s Span) { _ = w.tracker.faults.register(s) }
+// Register follows those of a process's areas that are new. One that it fails for is sent whole in the freeze.
+func (w *Writes) Register(areas []Listed) { w.tracker.faults.registerNew(areas) }
 
 // Changes are what a copy needs.
 type Changes struct {
