@@ -44,6 +44,9 @@ type PolledConn interface {
 	Close() error
 }
 
+// laneBuffer holds a few packets from each of a hot task's peers. A wait there costs less than a loss and its timeout.
+const laneBuffer = 32 << 20
+
 // ListenLanes implements Steerer.
 func (osNetwork) ListenLanes(l addr.Locator, lanes int) ([]PolledConn, error) {
 	sockets, err := openShared(l, 1+lanes, byBucket(lanes))
@@ -54,6 +57,9 @@ func (osNetwork) ListenLanes(l addr.Locator, lanes int) ([]PolledConn, error) {
 	conns, ports := make([]PolledConn, len(sockets)), &sourcePorts{main: sockets[0]}
 	for i, s := range sockets {
 		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, a host seems never to lag
+		if i > 0 {
+			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, laneBuffer) // it needs CAP_NET_ADMIN
+		}
 		conns[i] = laneConn{s, ports}
 	}
 	return conns, nil
