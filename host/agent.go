@@ -194,6 +194,9 @@ func (a *Agent) lanes() int {
 
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
+	if len(cfg.Kinds) > 0 && cfg.Namespaces == nil {
+		a.loop.DeepenSockets()
+	}
 	core := agent.Config{
 		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds, Member: a.member, Dialers: a.dialers,
 		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,

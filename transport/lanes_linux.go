@@ -35,6 +35,8 @@ type PolledConn interface {
 	// Arrived returns when the last datagram that Receive has handed over reached the socket, by the wall clock. It is
 	// the zero time if that is unknown. Only Receive's caller may ask.
 	Arrived() time.Time
+	// SetReadBuffer asks for room for so many bytes of datagrams. The kernel may give less.
+	SetReadBuffer(bytes int) error
 	// Send is PacketConn's.
 	Send(batch []Datagram) (dropped int)
 	// Backlog returns about how many bytes, sent from this address's Ports, still wait for the link.
@@ -43,9 +45,6 @@ type PolledConn interface {
 	Overflows() uint64
 	Close() error
 }
-
-// laneBuffer holds a few packets from each of a hot task's peers. A wait there costs less than a loss and its timeout.
-const laneBuffer = 32 << 20
 
 // ListenLanes implements Steerer.
 func (osNetwork) ListenLanes(l addr.Locator, lanes int) ([]PolledConn, error) {
@@ -57,9 +56,6 @@ func (osNetwork) ListenLanes(l addr.Locator, lanes int) ([]PolledConn, error) {
 	conns, ports := make([]PolledConn, len(sockets)), &sourcePorts{main: sockets[0]}
 	for i, s := range sockets {
 		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, a host seems never to lag
-		if i > 0 {
-			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, laneBuffer) // it needs CAP_NET_ADMIN
-		}
 		conns[i] = laneConn{s, ports}
 	}
 	return conns, nil
@@ -97,6 +93,10 @@ func (c laneConn) Receive(handle func([][]byte, bool)) (more bool, err error) {
 }
 
 func (c laneConn) Arrived() time.Time { return c.arrived }
+
+func (c laneConn) SetReadBuffer(bytes int) error {
+	return setBuffer(c.fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, bytes)
+}
 
 func (c laneConn) Send(batch []Datagram) (dropped int) { return c.ports.send(batch) }
 

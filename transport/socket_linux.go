@@ -17,14 +17,17 @@ import (
 // socketBuffer absorbs a burst while the process is off the CPU. The kernel charges only for what is queued.
 const socketBuffer = 4 << 20
 
-// setBuffers asks for a size both ways. The kernel caps it in silence, unless the process may force it.
-func setBuffers(fd, size int) (err error) {
-	for _, o := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
-		if unix.SetsockoptInt(fd, unix.SOL_SOCKET, o[0], size) != nil {
-			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, o[1], size))
-		}
+// setBuffers asks for a size both ways.
+func setBuffers(fd, size int) error {
+	return errors.Join(setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, size), setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, size))
+}
+
+// setBuffer asks for a size by one of two options. The kernel caps it in silence, unless the process may force it.
+func setBuffer(fd, forced, capped, size int) error {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, forced, size) == nil {
+		return nil
 	}
-	return err
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, capped, size)
 }
 
 // CheckBuffers returns an error if this process's sockets get smaller buffers than they ask for. They still work, but lose bursts.

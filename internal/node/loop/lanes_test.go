@@ -2,6 +2,7 @@ package loop
 
 import (
 	"encoding/binary"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -381,5 +382,23 @@ func TestALaneKnowsHowFarItIsBehindItsSocket(t *testing.T) {
 	const long = 50 * time.Millisecond
 	if stall(packets, long); waited < long || lag < long {
 		t.Errorf("after a stall of %v, the last packet had waited for %v, and its lane lagged by %v", long, waited, lag)
+	}
+}
+
+func TestDeepSocketsHoldWhatUsualOnesDrop(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root may exceed net.core.rmem_max")
+	}
+	from, to := newHost(t, nil, 1), newHost(t, nil, 1)
+	to.DeepenSockets()
+	const sent = 15_000
+	to.Do(func(time.Time) {
+		for n := range sent {
+			from.Do(func(time.Time) { from.Send(to.at, numbered(1, 1, n)) })
+		}
+	})
+	eventually(t, "each has arrived or is counted", func() bool { return to.arrived.Load()+int64(to.Stats().Overflowed) == sent })
+	if dropped := to.Stats().Overflowed; dropped != 0 {
+		t.Errorf("%d were dropped", dropped)
 	}
 }

@@ -99,6 +99,19 @@ func (l *Loop) NeverPoll() {
 	}
 }
 
+// deepBuffer holds a packet and an acknowledgement from each of about 15,000 streams. The kernel charges only for what is queued.
+const deepBuffer = 16 << 20
+
+// DeepenSockets is for a host of streams, for which a wait in a socket costs less than a loss. Those of namespaces stay
+// shallow: the path queues their TCP itself, and a UDP flood would delay its neighbours for longer. See journal/one-owner.md.
+func (l *Loop) DeepenSockets() {
+	for _, lane := range l.lanes {
+		if lane.conn != nil {
+			_ = lane.conn.SetReadBuffer(deepBuffer) // the usual size works too
+		}
+	}
+}
+
 // Start hands the sockets to a node, which was built with this loop as its wire.Sender, and to one for each of the
 // Lanes. The first must take any message, even a lane's.
 func (l *Loop) Start(node wire.Node, lanes ...LaneNode) {
