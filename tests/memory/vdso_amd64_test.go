@@ -1,10 +1,13 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"perch.example/perch/tests/known"
 )
 
 // In a time namespace the vDSO reads the host's clock, and adds the namespace's offset a few instructions later. A thread
@@ -33,4 +36,15 @@ func TestNoThreadMovesInTheMidstOfTheVDSO(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.expectKept()
+}
+
+// The wrong reading itself takes hosts whose uptimes differ, so this shows only that such a thread is moved.
+func TestNoThreadMovesInAHandlerThatHasInterruptedTheVDSO(t *testing.T) {
+	r := newKeeper(t, "handler_over_vdso")
+	var symptom error
+	if r.tryMove(new(move)) == nil {
+		symptom = errors.New("the thread has moved, and will return into the vDSO with the source's reading")
+	}
+	r.expectKept()
+	known.Fails(t, "clock-read-under-a-handler", symptom)
 }

@@ -10,6 +10,8 @@ import (
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/rlimit"
 )
 
 // A dump and a restore both have a process open descriptors of theirs. A server that has reached its limit has no room for
@@ -36,7 +38,7 @@ func planLimit(pid int, wanted func(own uint64) uint64) (*raisedLimit, error) {
 		return nil, os.NewSyscallError("prlimit", err)
 	}
 	soft := max(l.Own.Cur, wanted(l.Own.Cur))
-	if !mayRaiseHardLimits() {
+	if !rlimit.MayRaise() {
 		soft = min(soft, l.Own.Max)
 	}
 	if soft == l.Own.Cur {
@@ -44,12 +46,6 @@ func planLimit(pid int, wanted func(own uint64) uint64) (*raisedLimit, error) {
 	}
 	l.Raised = unix.Rlimit{Cur: soft, Max: max(soft, l.Own.Max)}
 	return &l, nil
-}
-
-func mayRaiseHardLimits() bool {
-	var sets [2]unix.CapUserData
-	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_RESOURCE) != 0
 }
 
 func (l *raisedLimit) raise(pid int) error {
@@ -131,7 +127,7 @@ func freeNumbers(open []descriptor, count int) (free []int) {
 
 // checkRoomForDump fails if a process is at a limit that the caller cannot raise.
 func checkRoomForDump(tree Tree) error {
-	if mayRaiseHardLimits() {
+	if rlimit.MayRaise() {
 		return nil
 	}
 	for _, p := range tree.still {

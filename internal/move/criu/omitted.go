@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"perch.example/perch/internal/linux/rlimit"
 	"perch.example/perch/internal/linux/trace"
 )
 
@@ -75,6 +76,11 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 	if err := lendIDs(images, o.Loans); err != nil {
 		return err
 	}
+	for _, c := range o.Code {
+		if err := fitLimits(images, c.Process); err != nil {
+			return err
+		}
+	}
 	if o.Clocks == nil {
 		return restore()
 	}
@@ -93,7 +99,7 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	if err != nil {
 		return err
 	}
-	if !mayRaiseHardLimits() { // which it also takes to see the limits of a process with another saved user
+	if !rlimit.MayRaise() { // which it also takes to see the limits of a process with another saved user
 		for _, l := range o.Loans {
 			delete(ids, l.Process)
 		}

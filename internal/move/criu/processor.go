@@ -3,6 +3,7 @@ package criu
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -93,7 +94,8 @@ func CheckProcessor(needs []byte) (rest []byte, err error) {
 	return needs[end:], err
 }
 
-// processor is the carrier that refuses such a target before the freeze.
+// processor is the carrier that refuses such a target before the freeze, and one that cannot give the task its limits on
+// resources. Those follow the features in its stream, where release 0.6 passes over them.
 type processor struct{}
 
 func (processor) Name() string { return "processor" }
@@ -108,16 +110,31 @@ func (processor) SendAhead(_ context.Context, trees []Tree, to io.Writer) error 
 	if err != nil {
 		return err
 	}
+	limits, err := highestLimits(trees)
+	if err != nil {
+		return err
+	}
+	for _, limit := range limits {
+		needed = binary.LittleEndian.AppendUint64(needed, limit)
+	}
 	_, err = to.Write(needed)
 	return err
 }
 
 func (processor) ReceiveAhead(_ context.Context, _ []Tree, from io.Reader) error {
 	theirs, err := io.ReadAll(io.LimitReader(from, pieceSize))
-	if err == nil {
-		_, err = CheckProcessor(theirs)
+	if err != nil {
+		return err
 	}
-	return err
+	rest, err := CheckProcessor(theirs)
+	if err != nil {
+		return err
+	}
+	limits := make(hardLimits, len(rest)/8)
+	for resource := range limits {
+		limits[resource] = binary.LittleEndian.Uint64(rest[8*resource:])
+	}
+	return limits.check()
 }
 
 func (processor) Send(context.Context, []Tree, io.Writer) error    { return nil }

@@ -339,6 +339,24 @@ static int clock_readers(void) {
 	return stays(1) && !failed_calls;
 }
 
+static int few_processes(void) { return stays(!setrlimit(RLIMIT_NPROC, &(struct rlimit){800, 2000})); }
+
+static sem_t is_in_vdso;
+
+// It stays in the first handler that has interrupted the vDSO.
+static void stay_over_vdso(int signal, siginfo_t *info, void *context) {
+	enum { largest_vdso = 1 << 14 };
+	if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < largest_vdso) sem_post(&is_in_vdso), rest();
+}
+
+static int handler_over_vdso(void) {
+	pthread_t reader;
+	sigaction(SIGUSR2, &(struct sigaction){.sa_sigaction = stay_over_vdso, .sa_flags = SA_SIGINFO}, 0);
+	pthread_create(&reader, 0, read_clock, 0);
+	while (sem_trywait(&is_in_vdso)) pthread_kill(reader, SIGUSR2), usleep(100);
+	return stays(1);
+}
+
 static void tick(clockid_t clock, int flags, long first) { // each millisecond
 	timer_t timer;
 	timer_create(clock, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
@@ -932,6 +950,8 @@ int main(int count, char **words) {
 	HABIT(written_private_flock);
 	HABIT(random_reads);
 	HABIT(overruns);
+	HABIT(few_processes);
+	HABIT(handler_over_vdso);
 	HABIT(clock_readers);
 	HABIT(threads_timer);
 	HABIT(narrowed);
