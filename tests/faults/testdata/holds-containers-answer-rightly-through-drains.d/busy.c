@@ -449,6 +449,25 @@ static void events(void) {
 	}
 }
 
+// Messages wait for long in socket pairs: plain ones, and now and then one with a descriptor or with its sender's credentials.
+static void pairs(void) {
+	int stream[2], packets[2];
+	need(!socketpair(AF_UNIX, SOCK_STREAM, 0, stream) && !socketpair(AF_UNIX, SOCK_SEQPACKET, 0, packets));
+	for (long n = 0, got; step(0); n++) {
+		int *pair = n % 2 ? stream : packets, extra = random() % 4, passed = eventfd(n + 1, 0);
+		struct { struct cmsghdr head; union { int fd; struct ucred sender; }; } control = {{CMSG_LEN(4), SOL_SOCKET, SCM_RIGHTS}, {passed}};
+		struct msghdr message = {.msg_iov = &(struct iovec){&n, 8}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = extra ? 0 : CMSG_SPACE(4)};
+		need(!setsockopt(pair[1], SOL_SOCKET, SO_PASSCRED, &(int){extra == 1}, 4) && sendmsg(pair[0], &message, 0) == 8);
+		close(passed);
+		usleep(30000);
+		memset(&control, 0, sizeof control);
+		message.msg_iov->iov_base = &got, message.msg_controllen = sizeof control;
+		need(recvmsg(pair[1], &message, MSG_DONTWAIT) == 8 && got == n);
+		if (extra == 0) need(control.head.cmsg_type == SCM_RIGHTS && read(control.fd, &got, 8) == 8 && got == n + 1 && !close(control.fd));
+		if (extra == 1) need(control.head.cmsg_type == SCM_CREDENTIALS && control.sender.pid == getpid());
+	}
+}
+
 static void *echo(long fd) {
 	char data[16384];
 	for (long n; (n = read(fd, data, sizeof data)); write_all(fd, data, n)) need(n > 0);
@@ -475,6 +494,19 @@ static void exchange(int fd) {
 
 static void loopback(void) {
 	for (int fd = dial("::1"); step(200);) exchange(fd);
+}
+
+// A message waits at the process's own listener, in a connection of which neither end has a descriptor.
+static void unaccepted(void) {
+	int own = listener(9);
+	struct sockaddr_in6 to = {AF_INET6, htons(9), 0, IN6ADDR_LOOPBACK_INIT};
+	need(!fcntl(own, F_SETFL, O_NONBLOCK));
+	for (long n = 0, got; step(random() % 300000); n++) {
+		int fd = socket(AF_INET6, SOCK_STREAM, 0);
+		need(!connect(fd, (void *)&to, sizeof to) && write(fd, &n, 8) == 8 && !close(fd));
+		usleep(100000);
+		need((fd = accept(own, 0, 0)) >= 0 && read(fd, &got, 8) == 8 && got == n && !close(fd));
+	}
 }
 
 // Short connections to another task, each of which is opened by a call that blocks, and closed in halves.
@@ -542,7 +574,7 @@ static struct { const char *name; void (*run)(void); atomic_long progress; } act
 	{"files", files}, {"threads", threads}, {"signals", signals}, {"timed-waits", timed_waits}, {"timerfd", timerfd}, {"alarms", alarms},
 	{"events", events}, {"loopback", loopback}, {"dialing", dialing}, {"settings", settings}, {"registers", registers},
 	{"children", children}, {"output", output}, {"renamed-file", renamed_file}, {"tmpfs-file", tmpfs_file},
-	{"large-areas", large_areas}, {"divided-area", divided_area}, {"clock", clocks}, {"stacks", stacks}, {"processors", processors},
+	{"large-areas", large_areas}, {"divided-area", divided_area}, {"clock", clocks}, {"pairs", pairs}, {"unaccepted", unaccepted}, {"stacks", stacks}, {"processors", processors},
 };
 enum { ACTIVITIES = sizeof activities / sizeof *activities };
 
