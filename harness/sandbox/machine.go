@@ -39,6 +39,8 @@ type Machine struct {
 	// Init is the id of its first process.
 	Init  int
 	power *exec.Cmd
+	// leaf is where its processes start, below its cgroups.
+	leaf string
 }
 
 // New makes the disk of a machine in a directory, whose name no other has. perch is the binary to install.
@@ -71,7 +73,7 @@ func (m *Machine) Inside(path string) string { return fmt.Sprintf("/proc/%d/root
 func (m *Machine) inCgroups(ctx context.Context, args ...string) *exec.Cmd {
 	var script string
 	for _, c := range m.Cgroups {
-		script += fmt.Sprintf("echo $$ >%s/cgroup.procs; ", c.Dir())
+		script += fmt.Sprintf("echo $$ >%s/cgroup.procs; ", filepath.Join(c.Dir(), m.leaf))
 	}
 	cmd := exec.CommandContext(ctx, "sh", append([]string{"-ec", script + `exec "$@"`, "sh"}, args...)...)
 	cmd.Env = append(os.Environ(), "PATH="+m.Path("bin")+":"+os.Getenv("PATH"), "CONTAINERD_SUPPRESS_DEPRECATION_WARNINGS=1")
@@ -88,6 +90,7 @@ func (m *Machine) namespaces() []string {
 
 // Boot starts the machine, with nothing running.
 func (m *Machine) Boot() error {
+	m.leaf = ""
 	script := fmt.Sprintf(`read pid _ </proc/self/stat; mount -t proc proc /proc; mount -t tmpfs tmpfs /run; mount -t tmpfs tmpfs /dev/shm
 		mount --bind %s /var; [ ! -d /etc/containers ] || mount --bind %s /etc/containers; umount -l /sys/fs/cgroup; cd /sys/fs`, m.Path("var"), m.Path("etc"))
 	if m.OwnNetwork {
@@ -127,7 +130,7 @@ func (m *Machine) Boot() error {
 		return fmt.Errorf("the machine did not boot: %w: %s", power.Wait(), &complaint)
 	}
 	m.power = power
-	return nil
+	return m.stepAside()
 }
 
 func makeCgroup(c cgroup.Cgroup) error {

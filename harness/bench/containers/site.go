@@ -59,6 +59,8 @@ type site struct {
 	machines   []*machine
 	// releaseCores gives this process the sources' cores again.
 	releaseCores func() error
+	// releaseCgroup returns this process to the cgroup in which it began.
+	releaseCgroup func() error
 
 	hasTunnel bool
 	traffic   traffic
@@ -216,7 +218,8 @@ func (s *site) makeDisks() (err error) {
 		s.machines = append(s.machines, &machine{Machine: m, node: n})
 	}
 	s.hub = s.machines[0]
-	return nil
+	s.releaseCgroup, err = sandbox.Delegate()
+	return err
 }
 
 // boot starts the machines and joins them, with packets of up to mtu bytes.
@@ -259,8 +262,10 @@ func (s *site) close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	err := errors.Join(s.removeTunnel(ctx), each(ctx, -1, s.machines, func(_ context.Context, m *machine) error { return m.CutPower(ctx) }))
-	if s.releaseCores != nil {
-		err = errors.Join(err, s.releaseCores())
+	for _, release := range []func() error{s.releaseCgroup, s.releaseCores} {
+		if release != nil {
+			err = errors.Join(err, release())
+		}
 	}
 	if s.dir == "" {
 		return err
