@@ -56,7 +56,7 @@ type guard struct {
 // A compiler makes the layouts for one kernel.
 type compiler struct {
 	kernel  kernel
-	tables  map[string]*table
+	tables  map[string]*indexedTable
 	layouts []*layout
 	// resolved has each member of a table that this kernel was seen to have, as "table.member".
 	resolved map[string]bool
@@ -64,11 +64,34 @@ type compiler struct {
 }
 
 func newCompiler(k kernel) *compiler {
-	c := &compiler{kernel: k, tables: map[string]*table{}, resolved: map[string]bool{}}
+	c := &compiler{kernel: k, tables: map[string]*indexedTable{}, resolved: map[string]bool{}}
 	for _, t := range tables() {
-		c.tables[t.name] = t
+		c.tables[t.name] = index(t)
 	}
 	return c
+}
+
+// An indexedTable finds rules fast enough that a mover's start does not wait for them.
+type indexedTable struct {
+	*table
+	ruleOf map[string]*rule
+	// holders has the path of each structure or array that has a rule for something inside it.
+	holders map[string]bool
+}
+
+func index(t *table) *indexedTable {
+	indexed := &indexedTable{t, map[string]*rule{}, map[string]bool{}}
+	for i := range t.rules {
+		for member := range strings.FieldsSeq(t.rules[i].members) {
+			indexed.ruleOf[member], indexed.holders[""] = &t.rules[i], true
+			for at, letter := range member {
+				if letter == '.' || letter == '[' {
+					indexed.holders[member[:at]] = true
+				}
+			}
+		}
+	}
+	return indexed
 }
 
 func (c *compiler) fail(err error) { c.err = errors.Join(c.err, err) }
@@ -122,7 +145,7 @@ type position struct {
 
 // A frame is a table, and a member's path from the table's structure.
 type frame struct {
-	table *table
+	table *indexedTable
 	path  string
 }
 
@@ -134,7 +157,7 @@ func join(path, step string) string {
 }
 
 // enter adds a structure that has a table.
-func (b *layoutBuilder) enter(t *table, structure *btf.Struct, p position) {
+func (b *layoutBuilder) enter(t *indexedTable, structure *btf.Struct, p position) {
 	for _, r := range t.rules {
 		if r.treatment == treatDerived {
 			b.addLink(join(p.name, r.name), r.derive(scope{b.compiler, structure, p.Offset}))
@@ -156,11 +179,9 @@ func (b *layoutBuilder) step(p position, step, name string, at place) position {
 		if other, ok := f.table.renamed[f.path]; ok {
 			next.name = strings.TrimSuffix(next.name, f.path) + other
 		}
-		for j, r := range f.table.rules {
-			if strings.Contains(r.members, f.path) && slices.Contains(strings.Fields(r.members), f.path) {
-				next.rule = &f.table.rules[j]
-				b.resolved[f.table.name+"."+f.path] = true
-			}
+		if r := f.table.ruleOf[f.path]; r != nil {
+			next.rule = r
+			b.resolved[f.table.name+"."+f.path] = true
 		}
 	}
 	return next
@@ -208,16 +229,7 @@ func (b *layoutBuilder) add(t btf.Type, p position) {
 }
 
 func (p position) hasRulesInside() bool {
-	for _, f := range p.frames {
-		for _, r := range f.table.rules {
-			for member := range strings.FieldsSeq(r.members) {
-				if rest, ok := strings.CutPrefix(member, f.path); ok && rest != "" && (f.path == "" || rest[0] == '.' || rest[0] == '[') {
-					return true
-				}
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.frames, func(f frame) bool { return f.table.holders[f.path] })
 }
 
 func (b *layoutBuilder) addElements(array *btf.Array, p position) {
