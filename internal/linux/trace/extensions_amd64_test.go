@@ -33,7 +33,7 @@ func TestTheCodeThatTouchesTilesFindsItsShapeAndLeadsBack(t *testing.T) {
 	for i := 9; i < 19; i++ {
 		c[i] = 0x90 // nop
 	}
-	if size := len(new(detour).wayBack(append(c, callCode[:]...))); size > longestCode {
+	if size := len(new(detour).wayBack(append(c, callCode[:]...))); size > LongestDetour {
 		t.Fatalf("the code has %d bytes", size)
 	}
 	must(0, run(pid, c))

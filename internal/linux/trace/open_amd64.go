@@ -186,7 +186,7 @@ func (d *detour) divert(write func() []byte) error {
 	}
 	code, regs := write(), d.regs
 	d.at, d.saved = end-uintptr(len(code)), make([]byte, len(code)) // which is padding, or the headers of sections
-	if uint64(end)-1-d.regs.Rip < longestCode {
+	if uint64(end)-1-d.regs.Rip < LongestDetour {
 		return errors.New("it is still on the detour of a caller that was killed")
 	}
 	regs.Rip, regs.Rax, regs.Orig_rax = uint64(d.at), unix.SYS_GETPID, math.MaxUint64 // for code that begins with a call
@@ -210,8 +210,8 @@ func (d *detour) end() error {
 	)
 }
 
-// longestCode bounds that of any detour.
-const longestCode = 256
+// LongestDetour bounds the code of a detour, which lies at the end of the vDSO.
+const LongestDetour = 256
 
 // code is instructions.
 type code []byte

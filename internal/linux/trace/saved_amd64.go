@@ -119,7 +119,7 @@ func (s *Saved) SaveAreas() error {
 			}
 		}
 		if a.Pathname == "[vdso]" {
-			s.SpinAt, s.Spun = uint64(a.EndAddr)-longestCode-uint64(len(spinCode)), make([]byte, len(spinCode))
+			s.SpinAt, s.Spun = uint64(a.EndAddr)-LongestDetour-uint64(len(spinCode)), make([]byte, len(spinCode))
 		}
 		if !a.Perms.Read && a.Pathname != "[vsyscall]" && a.Pathname != "[uprobes]" {
 			s.Protections = append(s.Protections, NewCall(unix.SYS_MPROTECT, uint64(a.StartAddr), uint64(a.EndAddr-a.StartAddr), protection))

@@ -44,11 +44,15 @@ func TestRandomMovesUnderRandomKillsLoseNothing(t *testing.T) {
 	r := newRandomMover(t, seed)
 	clients := r.startClients(seed)
 	defer clients.stop()
-	for attempts := 1; r.outcomes[committed] < *randomMoves && !t.Failed(); attempts++ {
-		if attempts > 3**randomMoves+20 {
-			t.Fatalf("too few attempts commit: %v", r.outcomes)
+	for attempts, lastCommit := 1, 0; r.outcomes[committed] < *randomMoves && !t.Failed(); attempts++ {
+		if attempts > lastCommit+30 {
+			t.Fatalf("no attempt commits any more: %v", r.outcomes)
 		}
-		r.outcomes[r.attempt(&clients.opening)]++
+		outcome := r.attempt(&clients.opening)
+		r.outcomes[outcome]++
+		if outcome == committed {
+			lastCommit = attempts
+		}
 		r.ask()
 		if attempts%8 == 0 {
 			clients.awaitProgress()

@@ -164,6 +164,9 @@ func (t *Standby) start(p preface) (err error) {
 	if err := own.canStandFor(p.VDSO); err != nil {
 		return err
 	}
+	if err := own.copyDetour(t.memory, p.VDSO); err != nil {
+		return err
+	}
 	if t.stub, err = newStub(pid, t.pidfd, instruction); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ package standby
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"slices"
@@ -21,7 +20,7 @@ import (
 type vdso struct {
 	Start uint64
 	Areas []vdsoArea
-	Sum   [sha256.Size]byte
+	Image []byte
 }
 
 type vdsoArea struct {
@@ -60,7 +59,7 @@ func readVDSO(pid int) (v vdso, instruction uint64, err error) {
 		if _, err := memory.ReadAt(code, int64(start)); err != nil {
 			return v, 0, err
 		}
-		v.Sum = kernelstate.VDSOSum(code)
+		v.Image = code
 		if at := bytes.Index(code, []byte{0x0f, 0x05}); at >= 0 {
 			instruction = start + uint64(at)
 		}
@@ -77,10 +76,23 @@ func (v *vdso) code() trace.Code {
 }
 
 func (v *vdso) canStandFor(source vdso) error {
-	if v.Sum != source.Sum || !slices.Equal(v.Areas, source.Areas) {
+	body := len(v.Image) - trace.LongestDetour
+	if !slices.Equal(v.Areas, source.Areas) || len(source.Image) != len(v.Image) ||
+		kernelstate.VDSOSum(slices.Concat(source.Image[:body], v.Image[body:])) != kernelstate.VDSOSum(v.Image) {
 		return refuse("this host's kernel has another vDSO")
 	}
 	return nil
+}
+
+// copyDetour gives the standby the end of the source's image. A mover that was killed may have left code there, to which a
+// signal's handler may still return.
+func (v *vdso) copyDetour(memory *os.File, source vdso) error {
+	body := len(v.Image) - trace.LongestDetour
+	if bytes.Equal(v.Image[body:], source.Image[body:]) {
+		return nil
+	}
+	_, err := memory.WriteAt(source.Image[body:], int64(v.code().Start)+int64(body))
+	return err
 }
 
 // move adds the calls that take the areas to another address.
