@@ -6,13 +6,16 @@ Containers run under `--workers` too; [separate-machines](separate-machines.md) 
 ## Choices
 
 - **A cpuset for a source, not an affinity.** A process can widen its affinity. With the cpuset taken out, the test's process asked for every core and got all 4.
-  The benchmark makes the load itself, so it pins its own threads to the other cores. Under cgroups of version 2 this needs the cpuset controller below the benchmark's cgroup, and is refused without. Only version 1 was run.
+  The benchmark makes the load itself, so it pins its own threads to the other cores.
 - **A move's CPU is the machine's, less rates measured before the drain.** Taking off the containers' cgroups as they stand at the end is simpler, but would hide what a move does inside a task's cgroup.
   So each container's rate is taken off at the source until its move ends, and at the target after. The agent's work on traffic follows the containers, shared by their writes. The idle rate is that of the empty targets.
   A source's counter is read before its power is cut, since its cgroup then goes.
   The weakness: a frozen or starved task uses less than its rate, so the cost comes out low, and a JVM that still compiles before the drain has the same effect.
 - **Each hog has a cgroup beside the containers'.** One cgroup for all the loops would weigh as much as one container, however many they were. Their time is taken off exactly.
-- **The delay is on the switch's ports,** which each packet leaves once. Only the refusal has been run, on a kernel without netem. The rule itself has never carried a packet.
+- **The delay is on the switch's ports,** which each packet leaves once. The test machines have no netem, so no test covers it. In an emulated guest with Debian's Linux 6.1, a delay of 50 ms on three workers gave writes a median of 111 ms.
+- **Under cgroups of version 2 alone, no container could start.** That guest showed it. `ctr` sets a weight, and a cgroup with processes cannot give its children a controller.
+  Now the benchmark and each machine's own processes step aside into leaves. The other way, to make machines under the root cgroup, would escape the caller's limits.
+  A drain with a cpuset and a hog then ran in the guest, and left no cgroup. No test covers this either.
 
 ## Figures
 

@@ -43,3 +43,41 @@ Each fallback to CRIU cost an aborted attempt:
 | 3 | The standby's IPC namespace had a setting that the container's was not seen to have | Not known |
 | 1 | redis had `/proc/1/stat` open | No |
 | 1 | One of a JVM's areas was two in the copy | No |
+
+## Second round, at 10f1171b
+
+Those fallbacks had been mended, but for the limits, and frozen tasks had been given the cores first. Every worker had the same limits. Every value and volume was right.
+The runs of one seed were made in turn. "Stolen" is the share of the worst machine's cores in the drain; over 10% makes a run's times doubtful.
+
+| Scenario | Nodes | Seed | p99 stall, ms: worst group; next | Freeze, ms: median; p99 | Drain, s | CPU-s a move: source; target | `quiet_ms`, p99 | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| `full-host` | 0.6 | 8203 | 4,501; 462 | 121; 4,463 | 21.0 | 1.93; 0.94 | 363 | 8% |
+| | | 8204 | 5,609; 615 | 131; 5,593 | 27.6 | 1.64; 0.82 | 744 | 14% |
+| | | 8205 | 5,131; 967 | 135; 5,125 | 23.3 | 1.94; 0.94 | 454 | 5% |
+| | CRIU | 8203 | 882; 200 | 124; 867 | 16.0 | 1.26; 0.86 | 125 | 14% |
+| | Standby | 8201 | 188; 72 | 34; 190 | 15.1 | 1.06; 0.87 | 63 | 6% |
+| | | 8203 | 229; 65 | 37; 213 | 17.4 | 1.27; 0.82 | 78 | 14% |
+| | | 8204 | 292; 85 | 31; 307 | 16.8 | 1.11; 0.73 | 65 | 7% |
+| | | 8205 | 358; 102 | 33; 222 | 18.1 | 1.25; 0.79 | 93 | 19% |
+| | Nothing moves | 8203 | | | | | 21 | |
+| With 8 busy loops on each host | Standby | 8208 | 743; 182 | 43; 244 | 32.7 | 1.45; 0.93 | 240 | 22% |
+| Losing the leader, a router and a target | Standby | 8207 | 480; 200 | 51; 403 | 23.7 | 1.59; 0.87 | 135 | 7% |
+| `two-sources` | 0.6 | 8206 | 17,303; 3,705 | 351; 15,578 | 52.6 | 1.93; 1.11 | 997 | 5% |
+| | Standby | 8202 | 409; 208 | 56; 214 | 38.4 | 1.39; 1.07 | 158 | 3% |
+| | | 8206 | 548; 408 | 64; 203 | 48.5 | 1.37; 1.15 | 196 | 5% |
+| | Nothing moves | 8206 | | | | | 13 | |
+
+Every run of 0.6 broke the promise of 2 s, and no other did. The standby carried every task that it was asked to. Under the busy loops one JVM needed a second try, and the dead target aborted two moves and took one JVM with it.
+The order and the cheaper mover, with no new engine, took CRIU from 5,664 to 882 ms. The standby took that to about 260.
+
+The median steps of a freeze in seed 8201, from `PERCH_STAMPS`, in ms:
+
+| | Stop | Hold | Read and send | The target's wait for the bytes, which overlaps that | From then to the thaw |
+|---|---|---|---|---|---|
+| The first eight, nearly all JVMs | 11 | 8 | 50 | 77 | 13 |
+| The last 38 | 2 | 3 | 9 | 14 | 9 |
+
+- **The JVMs bind the stall.** They start first and together, and five froze within half a second.
+- **Small rounds are slow for their size.** One of 320 KiB took 9 ms and one of 855 KiB took 20, which is a tenth of the link's rate.
+- **The source's CPU binds the drain.** It had 5.5 of 8 cores busy, or 2.8 of 4, and its link carried a third of what it can. The first move starts a second after the request.
+- **On 4 cores, tasks that are not moving stall for three times the target.**
