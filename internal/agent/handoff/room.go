@@ -80,12 +80,17 @@ func (k *Keeper) measure(now time.Time) {
 	for _, t := range r.holders {
 		held = held.Plus(t.reserved)
 	}
+	freed := r.freed
 	k.free(now, func(now time.Time, free wire.Resources, err error) {
 		r.measuring, r.measured = false, now
 		if k.stopped {
 			return
 		}
 		m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free}
+		if !r.freed.Equal(freed) { // It may lack a task that has arrived meanwhile, and that the leader no longer counts itself.
+			m.Free = free.Minus(held)
+			k.timers.Set(&r.poll, now)
+		}
 		if k.describeCopies(m) {
 			k.timers.Advance(&r.poll, now.Add(roomReportEvery))
 		}

@@ -61,6 +61,14 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 	}
 }
 
+// spendPromise counts a task that has arrived against its host, whose last report may be from before that. The host measures
+// again as the move ends, which corrects a task that is counted twice.
+func (l *leader) spendPromise(task addr.ID) {
+	if p, ok := l.promises[task]; ok {
+		p.to.free = p.to.free.Minus(p.size)
+	}
+}
+
 func (l *leader) endPromise(task addr.ID) {
 	if p, ok := l.promises[task]; ok {
 		p.to.promised = p.to.promised.Minus(p.size)
