@@ -55,6 +55,7 @@ func (k *Keeper) reserved(now time.Time, mv *move) {
 		return
 	}
 	mv.enter(applying)
+	mv.reservedAt = now
 	k.ask(now, mv)
 }
 
@@ -129,10 +130,12 @@ func (k *Keeper) admitWanting(now time.Time, free wire.Resources, failure error)
 	}
 }
 
-// mayGrow reports whether room may yet come free. A move that waits for another host's room does not count, or two
-// hosts could wait for each other.
+// mayGrow reports whether room may yet come free. A move that has long waited for another host's room does not count,
+// or two hosts could wait for each other.
 func (r *room) mayGrow(now time.Time) bool {
-	underWay := func(t *task) bool { return t.state != gone && (t.move == nil || t.move.phase != applying) }
+	underWay := func(t *task) bool {
+		return t.state != gone && (t.move == nil || t.move.phase != applying || now.Sub(t.move.reservedAt) < targetPatience)
+	}
 	return now.Sub(r.freed) < roomSettles || slices.ContainsFunc(r.holders, underWay)
 }
 
