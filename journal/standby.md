@@ -1,6 +1,6 @@
 # A standby on the target
 
-**State: wired into moves of containers, behind `PERCH_ENGINE=standby`.** "How it is wired in" has that design and its figures. It has run on one machine, with Linux 7.3.
+**State: the first engine for containers of one process. `PERCH_ENGINE=criu` turns it off.** "How it is wired in" has that design and its figures. It has run on one machine, with Linux 7.3.
 
 ## The problem
 

@@ -138,9 +138,10 @@ func (p *plan) add(job *queue.Job) {
 // tool returns the path of something that the run builds.
 func (p *plan) tool(name string) string { return filepath.Join(p.tools, name) }
 
-// withCurrentRunc returns an environment in which a recent runc comes before the machine's.
+// withCurrentRunc returns an environment in which a recent runc comes before the machine's. Its moves are CRIU's, since
+// standbys carry many of those with the machine's runc.
 func (p *plan) withCurrentRunc() []string {
-	return []string{"PATH=" + filepath.Join(p.programs, "runc") + ":" + os.Getenv("PATH")}
+	return []string{"PATH=" + filepath.Join(p.programs, "runc") + ":" + os.Getenv("PATH"), "PERCH_ENGINE=criu"}
 }
 
 func (p *plan) withKubernetes() []string {

@@ -17,9 +17,14 @@ import (
 
 // playRack drains one of some hosts, and fails if anything was lost.
 func playRack(t *testing.T, fleet, containers string, programs ...string) *bench.Report {
-	scenario := fmt.Sprintf("{duration: 6m, fleet: {hosts_per_rack: 1, routers: 1, %s}, traffic: {zipf: 1}, containers: {after: 1s, %s}, events: [{at: 0s, drain: {rack: 0, then: kill, when: drained}}]}",
+	return playScenario(t, rackScenario(fleet, containers), playRackYAML, programs...)
+}
+
+const playRackYAML = `exec "$0" bench rack.yaml --report report.json`
+
+func rackScenario(fleet, containers string) string {
+	return fmt.Sprintf("{duration: 6m, fleet: {hosts_per_rack: 1, routers: 1, %s}, traffic: {zipf: 1}, containers: {after: 1s, %s}, events: [{at: 0s, drain: {rack: 0, then: kill, when: drained}}]}",
 		fleet, containers)
-	return playScenario(t, scenario, `exec "$0" bench rack.yaml --report report.json`, programs...)
 }
 
 // playScenario runs a script that plays rack.yaml into report.json, and fails if anything was lost. $0 is perch.
@@ -117,9 +122,24 @@ func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
 // The main job is a drain of thousands, so what one move costs is multiplied. Times vary too much for a test, but these
 // counts do not. Each limit is a little over today's cost: lower it when a move becomes cheaper, and raise it only for a reason.
 func TestWhatEachMoveOfADrainCosts(t *testing.T) {
+	t.Parallel()
+	for engine, limits := range map[client.Engine]costLimits{
+		client.CRIU: {leastSourceExecs: 8, sourceLoads: 18, targetLoads: 9},
+		// Each mover loads the engine's programs and the witness's, and the source starts no CRIU.
+		client.Standby: {leastSourceExecs: 4, sourceLoads: 32, targetLoads: 22},
+	} {
+		t.Run(string(engine), func(t *testing.T) { checkCosts(t, engine, limits) })
+	}
+}
+
+// costLimits are those that differ between engines.
+type costLimits struct{ leastSourceExecs, sourceLoads, targetLoads float64 }
+
+func checkCosts(t *testing.T, engine client.Engine, limits costLimits) {
 	const count = 8
-	r := playRack(t, fmt.Sprintf("hosts: 2, tasks: %d, store_replicas: 1", count),
-		fmt.Sprintf("groups: [{name: redis, program: redis, count: %d, data: 8MiB, volume: 1MiB, connections: 2, rate: 20}]", count), "redis-server")
+	scenario := rackScenario(fmt.Sprintf("hosts: 2, tasks: %d, store_replicas: 1", count),
+		fmt.Sprintf("groups: [{name: redis, program: redis, count: %d, data: 8MiB, volume: 1MiB, connections: 2, rate: 20}]", count))
+	r := playScenario(t, scenario, playRackYAML+" --engine "+string(engine), "redis-server")
 	if r.Moves.Committed != count || r.Moves.Asked != count || len(r.Unchecked) > 0 {
 		t.Fatalf("the moves were %+v, and these were not checked: %q", r.Moves, r.Unchecked)
 	}
@@ -129,10 +149,10 @@ func TestWhatEachMoveOfADrainCosts(t *testing.T) {
 		what              string
 		got, least, limit float64
 	}{
-		{"programs started at the source", float64(costs.SourceWork.Execs) / count, 8, 16},
+		{"programs started at the source", float64(costs.SourceWork.Execs) / count, limits.leastSourceExecs, 16},
 		{"programs started at the target", float64(costs.TargetWork.Execs) / count, 6, 12},
-		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, oneMover, 18},
-		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, oneMover, 9},
+		{"BPF programs loaded at the source", float64(costs.SourceWork.BPFLoads) / count, oneMover, limits.sourceLoads},
+		{"BPF programs loaded at the target", float64(costs.TargetWork.BPFLoads) / count, oneMover, limits.targetLoads},
 		{"copies of the container sent", float64(costs.SentBytes) / float64(costs.CopyBytes), 0.75, 1.5},
 	} {
 		t.Logf("%s, for each move: %.2f", c.what, c.got)

@@ -17,20 +17,18 @@ import (
 // This file chooses what carries a task's processes in a live move: a standby if one can, and otherwise CRIU.
 
 // EngineVariable is the variable of an agent's environment that names the first engine for the tasks which leave its host.
-//
-// With "standby", a container of one process is built on its target while it runs, which cuts its stall from about 60 ms
-// to 10. It is off until the fault scripts have passed with it. Turn it on to test or measure that engine. "criu" uses only
-// CRIU. See journal/standby.md.
+// That is the standby, unless it is "criu". See journal/standby.md.
 const EngineVariable = "PERCH_ENGINE"
 
-const defaultEngine = mover.CRIU
-
 func wantsStandby() error {
-	name := mover.EngineName(os.Getenv(EngineVariable))
-	if name == mover.Standby || name == "" && defaultEngine == mover.Standby {
+	switch name := mover.EngineName(os.Getenv(EngineVariable)); name {
+	case "", mover.Standby:
 		return nil
+	case mover.CRIU:
+		return errSwitchedOff
+	default:
+		return fmt.Errorf("%s is %q, which is no engine", EngineVariable, name)
 	}
-	return errSwitchedOff
 }
 
 var errSwitchedOff = errors.New("the standby is switched off")
