@@ -5,6 +5,8 @@ package standby
 import (
 	"bytes"
 	"maps"
+	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -125,4 +127,38 @@ func TestAStandbyWhoseClocksWouldJumpIsRefused(t *testing.T) {
 	}
 	k.mustRefuse("ahead")
 	k.ask()
+}
+
+// The kernel would not correct the field for a thread that goes on where it registered.
+func TestAStandbysThreadsDoNotGetTheSourcesProcessors(t *testing.T) {
+	k, _ := startContainer(t, 0, compile(t, "contained"), "sleeping-threads")
+	k.expectKept()
+	const processorAt, marker = 4, "7777"
+	eachField := func(pid int, visit func(memory *os.File, at int64)) {
+		memory := must(os.OpenFile(procPath(pid, "mem"), os.O_RDWR, 0))
+		defer memory.Close()
+		for _, th := range must(k.engine.listThreads(pid)) {
+			if th.Rseq.Address == 0 {
+				t.Skip("this C library registers no rseq areas")
+			}
+			visit(memory, int64(th.Rseq.Address)+processorAt)
+		}
+	}
+	eventually(t, "every thread has registered", func() bool {
+		return !slices.ContainsFunc(must(k.engine.listThreads(k.pid))[1:], func(th threadRecord) bool { return th.Settings.RobustList == 0 })
+	})
+	k.whileStopped = func() {
+		eachField(k.pid, func(memory *os.File, at int64) { must(memory.WriteAt([]byte(marker), at)) })
+	}
+	k.beforeRelease = func(standby int) {
+		eachField(standby, func(memory *os.File, at int64) {
+			field := make([]byte, len(marker))
+			must(memory.ReadAt(field, at))
+			if string(field) == marker {
+				t.Errorf("the area at %#x has the source's processor", at)
+			}
+		})
+	}
+	k.mustMove()
+	k.expectKept()
 }
