@@ -24,8 +24,10 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/handoff"
 	"perch.example/perch/internal/agent/handoff/conduit"
 	"perch.example/perch/internal/gotask/guest"
+	"perch.example/perch/internal/linux/cores"
 	"perch.example/perch/internal/node/keyfetch"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/wire"
@@ -194,6 +196,7 @@ func (a *Agent) lanes() int {
 
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
+	gauge := cores.Gauge{Period: handoff.CoresPeriod}
 	if len(cfg.Kinds) > 0 && cfg.Namespaces == nil {
 		a.loop.DeepenSockets()
 	}
@@ -205,6 +208,10 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 		Releasing: a.runtime.Occupy,
 		MTUTo:     func(to addr.Locator) int { return transport.MTU(cfg.Listen, to) },
 		Lag:       func(lane int, now time.Time) time.Duration { return a.loop.Lanes()[lane].Lag(now) },
+		Cores: func(now time.Time) (c handoff.Cores) {
+			c.All, c.Idle = gauge.Read(now)
+			return c
+		},
 	}
 	for _, lane := range a.loop.Lanes() {
 		core.Lanes = append(core.Lanes, lane)

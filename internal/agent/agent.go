@@ -50,8 +50,9 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger // optional
 
-	// Conduits is as in handoff.Config.
+	// Conduits and Cores are as in handoff.Config.
 	Conduits transfer.Conduits
+	Cores    func(now time.Time) handoff.Cores
 	// MTUTo and Lag are as in path.Config.
 	MTUTo func(addr.Locator) int
 	Lag   func(lane int, now time.Time) time.Duration
@@ -105,7 +106,7 @@ func New(now time.Time, cfg Config) *Agent {
 		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds, Member: cfg.Member, Dialers: cfg.Dialers,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
-		Releasing: cfg.Releasing, Conduits: cfg.Conduits, Version: cfg.Version,
+		Releasing: cfg.Releasing, Conduits: cfg.Conduits, Cores: cfg.Cores, Version: cfg.Version,
 	})
 	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Zone: cfg.Zone, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a

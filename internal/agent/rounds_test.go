@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff"
 	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
@@ -23,6 +25,11 @@ type copiers struct {
 	copying  map[addr.ID][2]addr.Locator // by source and target
 	// stalest is the longest time from a task's last round to its freeze.
 	stalest time.Duration
+	cores   handoff.Cores
+	// writes has the bytes of a task's rounds, if they are unusual.
+	writes map[addr.ID]int
+	// began and froze have the tasks in order.
+	began, froze []addr.ID
 }
 
 type copierHost struct {
@@ -40,11 +47,12 @@ const gib, roundEvery = 1 << 30, time.Millisecond
 
 func newCopiers(t *testing.T) *copiers {
 	c := &copiers{rig: newRig(t), sizes: map[addr.ID]uint64{}, copying: map[addr.ID][2]addr.Locator{}}
+	c.cores = handoff.Cores{All: 4, Idle: 4}
 	c.converge = func(id addr.ID) time.Duration { return time.Duration(c.sizes[id]/gib) * 100 * time.Millisecond }
 	for _, h := range c.hosts {
 		cfg := h.config(h.journal)
 		cfg.Incarnation, cfg.Replicas, cfg.Runtime = 5, []addr.Locator{store}, copierHost{c, h}
-		cfg.Conduits = noConduits{}
+		cfg.Conduits, cfg.Cores = noConduits{}, func(time.Time) handoff.Cores { return c.cores }
 		h.Agent, h.orders = New(c.now, cfg), 0
 	}
 	return c
@@ -83,6 +91,7 @@ func (h copierHost) Expect(now time.Time, port *Port, _ string) (Guest, error) {
 func (g *copier) PrepareOut(ctx context.Context, now time.Time, preface StateWriter, done Done) {
 	c, id := g.host.copiers, g.port.ID()
 	c.copying[id] = [2]addr.Locator{g.host.self, g.port.Peer()}
+	c.began = append(c.began, id)
 	converged, asked, turn := now.Add(c.converge(id)+5*roundEvery), false, false
 	var round timer.Timer
 	round.Fire = func(now time.Time) {
@@ -92,7 +101,7 @@ func (g *copier) PrepareOut(ctx context.Context, now time.Time, preface StateWri
 			return
 		}
 		g.lastRound = now
-		preface.Put(now, make([]byte, 2000))
+		preface.Put(now, make([]byte, cmp.Or(c.writes[id], 2000)))
 		if c.timers.Set(&round, now.Add(roundEvery)); !asked && now.After(converged) {
 			asked = true
 			g.port.Converged(now, func() { turn = true })
@@ -107,6 +116,7 @@ func (*copier) PrepareIn(_ context.Context, now time.Time, preface StateReader, 
 
 func (g *copier) Freeze(ctx context.Context, now time.Time, state StateWriter, done Done) {
 	c := g.host.copiers
+	c.froze = append(c.froze, g.port.ID())
 	g.running, c.stalest = false, max(c.stalest, now.Sub(g.lastRound))
 	c.timers.Set(&timer.Timer{Fire: func(now time.Time) { g.rigGuest.Freeze(ctx, now, state, done) }}, now.Add(c.freeze))
 }

@@ -76,6 +76,13 @@
 // more of them do if their lengths vary widely and their sizes do not say why. "perch drain --parallel" sets an
 // upper bound.
 //
+// Tasks that have a size are admitted by what the host has free, and not by their times. The rules about links still hold.
+//
+//   - A source freezes one at a time for a standby. For CRIU it freezes two if it has eight cores. So does a target for either.
+//   - Two prepare at once. Up to eight do while half the cores are idle, and they have under 512 MiB left to send.
+//   - A freeze or preparation that hangs lets another in after 2 s.
+//   - The largest copies start first, and the task that sends most while it waits freezes first.
+//
 // # Sending the state
 //
 // A preface or state of over 1 MiB moves to a conduit, past the loop, and returns to datagrams if that fails or stalls.

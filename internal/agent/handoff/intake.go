@@ -57,6 +57,7 @@ func (k *Keeper) lineUp(now time.Time, mv *move) {
 		k.leaveLine(now, mv)
 	case mv.mayFreeze() && mv.in.job == nil && !slices.Contains(k.intake.line, mv):
 		k.intake.line = append(k.intake.line, mv)
+		k.intake.limiter.Imposed = k.freezeLimit(now, mv)
 		k.offerTurns(now)
 	}
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Conduits is nil if all states travel in datagrams.
 	Conduits transfer.Conduits
+	// Cores, if set, measures the host's processors.
+	Cores func(now time.Time) Cores
 
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()

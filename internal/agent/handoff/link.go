@@ -24,7 +24,7 @@ const (
 // neither host holds one while it waits for the other's.
 type link struct {
 	out, in []*move // those with a share, until their tasks freeze
-	line    []*move // those that are lined, by id
+	line    []*move // those that are lined, with the largest first
 	timer   timer.Timer
 
 	budget  transfer.Budget
@@ -41,11 +41,14 @@ func (mv *move) large() bool {
 func (k *Keeper) awaitLink(now time.Time, mv *move, from time.Time) {
 	if l := &k.link; mv.phase != lined {
 		mv.enter(lined)
-		i, _ := slices.BinarySearchFunc(l.line, mv.id, byID)
-		l.line = slices.Insert(l.line, i, mv)
+		l.line = inOrder(l.line, mv)
 		k.endPreparation(now, mv)
 	}
-	mv.out.askAt = from
+	for _, other := range k.link.line { // A target is busy for all alike, and a smaller move must not pass this one.
+		if other.peer == mv.peer {
+			other.out.askAt = from
+		}
+	}
 	k.timers.Set(&k.link.timer, now)
 }
 

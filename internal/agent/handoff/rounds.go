@@ -20,7 +20,7 @@ func (p *Port) Converged(now time.Time, turn func()) {
 		return
 	}
 	k, out := p.task.keeper, mv.out
-	out.turn, out.later = turn, true
+	out.turn, out.readyAt, out.later = turn, out.stream.Len(), true
 	if k.queue(now, mv); mv.phase == deferred {
 		k.sendPrepare(mv)
 	}

@@ -24,8 +24,9 @@ const (
 // CPU, a disk or a link each stay frozen for as long as all of them take.
 type turns struct {
 	// Preparations compete with freezes and with the tasks' own work, so they take turns too.
-	pending   []*move
-	preparing pace.Limiter
+	pending         []*move
+	preparing       pace.Limiter
+	lastPreparation time.Time // when it began
 
 	limiter pace.Limiter
 	waiting []*move
@@ -132,6 +133,7 @@ func (k *Keeper) queue(now time.Time, mv *move) {
 // queueAt freezes a queued move's task if both hosts have a turn for it, and otherwise has it wait behind so many.
 func (k *Keeper) queueAt(now time.Time, mv *move, place int) {
 	q := &k.turns
+	q.limiter.Imposed = k.freezeLimit(now, mv)
 	hasTurn := place == 0 && !q.paid.After(now) && (due(q.next(now), now) || q.overrun.admits([]*move{mv}, q.limiter.Open()))
 	switch {
 	case mv.cold:
@@ -183,24 +185,30 @@ func (k *Keeper) takeTargetsTurn(now time.Time, mv *move) {
 
 // nextPreparation returns when another move may prepare, or zero if that waits for a freeze. No more wait prepared
 // than the next two rounds of freezes take, or what they have copied ahead would go stale.
-func (q *turns) nextPreparation(now time.Time) time.Time {
-	switch {
-	case q.firstPending() < 0:
+func (k *Keeper) nextPreparation(now time.Time) time.Time {
+	q := &k.turns
+	first := q.firstPending()
+	if first < 0 {
 		return time.Time{}
+	}
+	q.preparing.Imposed = k.preparationLimit(now, q.pending[first])
+	switch {
 	case q.overrun.admits(q.pending, q.preparing.Open()+len(q.waiting)):
 		return now
 	case len(q.waiting) > 0 && len(q.waiting) >= 2*q.limiter.Limit(now):
 		return time.Time{}
+	case q.preparing.Imposed > 0:
+		return k.nextSizedPreparation(now)
 	default:
 		return q.preparing.Next(now)
 	}
 }
 
 func (k *Keeper) startPreparing(now time.Time) {
-	for q := &k.turns; due(q.nextPreparation(now), now); {
+	for q := &k.turns; due(k.nextPreparation(now), now); {
 		mv := q.pending[q.firstPending()]
 		q.pending = without(q.pending, mv)
-		mv.out.preparation = q.preparing.Begin(now)
+		mv.out.preparation, q.lastPreparation = q.preparing.Begin(now), now
 		k.begin(now, mv)
 	}
 	k.awaitTurn(now)
@@ -217,7 +225,7 @@ func (k *Keeper) endPreparation(now time.Time, mv *move) {
 
 func (k *Keeper) awaitTurn(now time.Time) {
 	q := &k.turns
-	next := q.nextPreparation(now)
+	next := k.nextPreparation(now)
 	if len(q.waiting) > 0 {
 		next = timer.Earliest(next, q.next(now))
 	}
@@ -227,8 +235,9 @@ func (k *Keeper) awaitTurn(now time.Time) {
 // giveTurns asks the targets again, since one that has died in the meantime must not cost a freeze.
 func (k *Keeper) giveTurns(now time.Time) {
 	for q := &k.turns; len(q.waiting) > 0 && due(q.next(now), now); {
-		mv := q.waiting[0]
-		q.waiting = slices.Delete(q.waiting, 0, 1)
+		place := q.dearestWait()
+		mv := q.waiting[place]
+		q.waiting = slices.Delete(q.waiting, place, place+1)
 		mv.enter(confirming)
 		q.give(now, mv)
 		k.watchProgress(now, mv)

@@ -31,6 +31,8 @@ const (
 	evidence = 4.0
 	// firstPatience is how long a job runs alone before any has been timed.
 	firstPatience = 250 * time.Millisecond
+	// hung is longer than any job should take under an imposed limit.
+	hung = 2 * time.Second
 	// A job that is given up after this long may have been slowed past a deadline by the others.
 	tooLong = 5 * time.Second
 )
@@ -51,6 +53,8 @@ type Limiter struct {
 	Alike bool
 	// Least are let in whatever has been measured.
 	Least int
+	// Imposed, unless it is zero, is the limit whatever has been measured. It may change at any time.
+	Imposed int
 
 	open    int
 	timed   []*Job // of those
@@ -95,6 +99,9 @@ func (l *Limiter) Next(now time.Time) time.Time {
 		return now
 	}
 	patience := max(firstPatience, l.failedAfter)
+	if l.Imposed > 0 {
+		patience = max(patience, hung)
+	}
 	if len(l.samples) > 0 {
 		var sum float64
 		for i := range l.samples {
@@ -216,6 +223,9 @@ func (l *Limiter) Quickest() time.Duration { return seconds(l.quickest) }
 
 // Limit returns how many jobs may be open.
 func (l *Limiter) Limit(now time.Time) int {
+	if l.Imposed > 0 {
+		return l.Imposed
+	}
 	if l.limit == 0 {
 		l.advance(now)
 		l.limit = max(l.estimate(), l.Least, 1)

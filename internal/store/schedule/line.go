@@ -14,6 +14,8 @@ type Candidate struct {
 	Source *Host
 	Group  *Gate // nil if it has none
 	Order  uint32
+	// Bytes is the task's size, if it has one.
+	Bytes uint64
 	// Unpaced ones go first, and pass Over and Rest.
 	Unpaced bool
 
@@ -21,6 +23,10 @@ type Candidate struct {
 	round int          // the turn of its source in which it starts
 	void  bool         // a later candidate stands for the task
 }
+
+// A drain lasts until its largest task has gone, so those of over largeTask bytes start first, by size. The others only
+// differ by chance, and keep their sources' turns.
+const largeTask = 256 << 20
 
 // A line is a heap of candidates, with the next to start first.
 type line []*Candidate
@@ -36,6 +42,8 @@ func (q line) Less(i, j int) bool {
 		return a.Unpaced
 	case a.Order != b.Order:
 		return a.Order < b.Order
+	case a.Bytes != b.Bytes && max(a.Bytes, b.Bytes) > largeTask:
+		return a.Bytes > b.Bytes
 	case a.round != b.round:
 		return a.round < b.round
 	}

@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff"
+)
+
+const mib = 1 << 20
+
+// most runs until some tasks from 100 on are all on hostB, and returns the highest count that it has seen.
+func (c *copiers) most(t *testing.T, tasks addr.ID, count func() int) (most int) {
+	t.Helper()
+	began := c.now
+	for id := addr.ID(100); id < 100+tasks; id++ {
+		for !c.runsOn(hostB, id) {
+			if c.now.Sub(began) > time.Minute {
+				t.Fatalf("task %d has not arrived", id)
+			}
+			c.run(5 * time.Millisecond)
+			most = max(most, count())
+		}
+	}
+	return most
+}
+
+func (c *copiers) frozen() (count int) {
+	for _, id := range c.froze {
+		if !c.runsOn(hostB, id) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCoresBoundTheFreezesAtASourceAndAtATarget(t *testing.T) {
+	for cores, want := range map[int]int{2: 1, 8: 2, 128: 2} {
+		for _, sources := range [][]addr.Locator{{hostA}, {hostA, hostC}} {
+			c := newCopiers(t)
+			c.cores, c.freeze = handoff.Cores{All: cores, Idle: float64(cores)}, 300*time.Millisecond
+			for i := range 8 {
+				c.move(addr.ID(100+i), mib, sources[i%len(sources)], hostB)
+			}
+			if got := c.most(t, 8, c.frozen); got != want {
+				t.Errorf("with %d cores and %d sources, %d tasks were frozen at once, want %d", cores, len(sources), got, want)
+			}
+		}
+	}
+}
+
+func TestAHungFreezeOfASizedTaskLetsAnotherIn(t *testing.T) {
+	c := newCopiers(t)
+	c.freeze = 20 * time.Second
+	c.move(100, mib, hostA, hostB)
+	c.move(101, mib, hostA, hostB)
+	c.run(5 * time.Second)
+	if len(c.froze) != 2 {
+		t.Errorf("only %v have frozen", c.froze)
+	}
+}
+
+func TestPreparationsTakeOnlyTheCoresAndTheLinkThatAreFree(t *testing.T) {
+	for _, row := range []struct {
+		idle float64
+		size uint64
+		want int
+	}{
+		{idle: 0, size: mib, want: 2},
+		{idle: 15, size: mib, want: 2},
+		{idle: 20, size: mib, want: 8},
+		{idle: 20, size: 200 * mib, want: 3},
+	} {
+		c := newCopiers(t)
+		c.cores = handoff.Cores{All: 32, Idle: row.idle}
+		c.converge = func(addr.ID) time.Duration { return time.Second }
+		for i := range 10 {
+			c.move(addr.ID(100+i), row.size, hostA, hostB)
+		}
+		c.run(900 * time.Millisecond)
+		if len(c.began) != row.want {
+			t.Errorf("%+v: %d have begun", row, len(c.began))
+		}
+	}
+}
+
+func TestTheLargestTaskTakesTheNextShareOfTheLink(t *testing.T) {
+	c := newCopiers(t)
+	for i, size := range []uint64{2 * gib, 3 * gib, gib, 5 * gib, 4 * gib} {
+		c.move(addr.ID(100+i), size, hostA, hostB)
+		c.run(10 * time.Millisecond)
+	}
+	c.most(t, 5, c.frozen)
+	if want := []addr.ID{100, 101, 103, 104, 102}; !slices.Equal(c.began, want) {
+		t.Errorf("they began in the order %v, want %v", c.began, want)
+	}
+}
+
+func TestAHardWriterTakesTheNextTurnToFreeze(t *testing.T) {
+	c := newCopiers(t)
+	c.cores, c.freeze = handoff.Cores{All: 4}, 100*time.Millisecond
+	c.writes = map[addr.ID]int{102: 20_000}
+	for i := range 3 {
+		c.move(addr.ID(100+i), mib, hostA, hostB)
+	}
+	c.most(t, 3, c.frozen)
+	if want := []addr.ID{100, 102, 101}; !slices.Equal(c.froze, want) {
+		t.Errorf("they froze in the order %v, want %v", c.froze, want)
+	}
+}

@@ -1,0 +1,59 @@
+// Package cores measures how many of the processors that this process may use are idle.
+package cores
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// staleAfter is how many periods a reading may be old, and still be compared with the next.
+const staleAfter = 10
+
+// A Gauge reads the kernel's counters only when it is asked. It is not safe for concurrent use.
+type Gauge struct {
+	// Period is the least time between readings.
+	Period time.Duration
+
+	at   time.Time // of the last reading
+	rest float64   // the seconds for which the processors had been idle by then
+	all  int
+	idle float64
+}
+
+// Read returns how many processors there are, and how many were idle between the last two readings. None count as idle if
+// those are far apart, or if one has failed.
+func (g *Gauge) Read(now time.Time) (all int, idle float64) {
+	since := now.Sub(g.at)
+	if since < g.Period {
+		return g.all, g.idle
+	}
+	all, rest := read()
+	g.idle = 0
+	if since <= staleAfter*g.Period && all == g.all && g.rest > 0 {
+		g.idle = min(max(rest-g.rest, 0)/since.Seconds(), float64(all))
+	}
+	g.at, g.rest, g.all = now, rest, all
+	return g.all, g.idle
+}
+
+// read gives no idle time if it fails.
+func read() (all int, rest float64) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(unix.Getpid(), &allowed) != nil {
+		return runtime.NumCPU(), 0
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return allowed.Count(), 0
+	}
+	stat, _ := proc.Stat() // then it has no processors
+	for number, times := range stat.CPU {
+		if allowed.IsSet(int(number)) {
+			rest += times.Idle + times.Iowait
+		}
+	}
+	return allowed.Count(), rest
+}
