@@ -30,3 +30,25 @@ func (t Thread) Drives(timer Timer) (bool, error) {
 	identity := w.read(t.address, threadIdentity)
 	return identity == timer.target, w.err
 }
+
+var (
+	ownQueue, sharedQueue = memberOf("task_struct", "pending.list"), memberOf("signal_struct", "shared_pending.list")
+	signalLink            = memberOf("sigqueue", "list")
+	signalCode            = memberOf("sigqueue", "info.si_code")
+	signalTimer           = memberOf("sigqueue", "info._sifields._timer._tid")
+)
+
+// FiredTimers returns the ids of those whose signals wait for the thread, or with shared for its process.
+func (t Thread) FiredTimers(shared bool) (ids []uint32, _ error) {
+	const fromTimer = -2 // SI_TIMER
+	w, holder, queue := walk{Probe: t.probe}, t.address, ownQueue
+	if shared {
+		holder, queue = w.read(t.address, signalState), sharedQueue
+	}
+	for _, at := range w.list(holder, queue, signalLink) {
+		if int32(w.read(at, signalCode)) == fromTimer {
+			ids = append(ids, uint32(w.read(at, signalTimer)))
+		}
+	}
+	return ids, w.err
+}

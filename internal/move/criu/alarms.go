@@ -15,12 +15,19 @@ import (
 
 // This file has the timers that send signals.
 
-// completeAlarms gives a tree's images what CRIU cannot see of those: whose CPU time each counts, and its overruns.
+// completeAlarms gives a tree's images what CRIU cannot see of those: whose CPU time each counts, its overruns, and whether it has just fired.
 func completeAlarms(tree Tree, images Images) error {
 	view := &hiddenView{tree: tree}
 	return tree.eachProcess(func(pid int, s status) error {
 		var entry core.CoreEntry
 		magic, err := readImage(images.core(s.ownID), &entry)
+		if err != nil {
+			return err
+		}
+		changed, err := rearmMissed(view, pid, &entry, images)
+		if err == nil && changed {
+			err = writeImage(images.core(s.ownID), magic, &entry)
+		}
 		if err != nil || len(entry.GetTc().GetTimers().GetPosix()) == 0 {
 			return err
 		}
@@ -54,13 +61,13 @@ func completeAlarms(tree Tree, images Images) error {
 
 // addOverruns writes them in the waiting signals of a thread's image, as the kernel would at their delivery.
 func addOverruns(image string, overruns map[uint32]int64) error {
-	const codeAt, timerAt, overrunsAt, fromTimer = 8, 16, 20, -2 // in a siginfo
+	const overrunsAt = 20 // in a siginfo
 	var entry core.CoreEntry
 	magic, err := readImage(image, &entry)
 	changed := false
 	// The timer's own is the last. Any before it came with an earlier move.
 	for _, s := range slices.Backward(slices.Concat(entry.GetTc().GetSignalsS().GetSignals(), entry.GetThreadCore().GetSignalsP().GetSignals())) {
-		if id := binary.NativeEndian.Uint32(s.Siginfo[timerAt:]); int32(binary.NativeEndian.Uint32(s.Siginfo[codeAt:])) == fromTimer && overruns[id] > 0 {
+		if id, is := timerOf(s); is && overruns[id] > 0 {
 			binary.NativeEndian.PutUint32(s.Siginfo[overrunsAt:], uint32(min(overruns[id], math.MaxInt32)))
 			overruns[id], changed = 0, true
 		}
