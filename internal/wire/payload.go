@@ -53,6 +53,11 @@ func Repeats(payload, earlier []byte) bool {
 	return ok && firstOK && segment == first
 }
 
+// IsStreamSegment reports whether a payload is a packet of an open stream, with data.
+func IsStreamSegment(payload []byte) bool {
+	return len(payload) > 0 && payload[0]&(payloadKindMask|streamHasData) == streamFlow|streamHasData
+}
+
 // A streamSegment names one among all that two tasks exchange.
 type streamSegment struct {
 	dialer             bool
@@ -71,7 +76,7 @@ func streamSegmentOf(payload []byte) (s streamSegment, ok bool) {
 	r.Bytes(int(r.UpTo(MaxPayload)))
 	s.seq = r.Uint()
 	r.Bytes(r.Len())
-	return s, first&(payloadKindMask|streamHasData) == streamFlow|streamHasData && r.Finish() == nil
+	return s, IsStreamSegment(payload) && r.Finish() == nil
 }
 
 // repeatsTCP reports whether a segment starts with what an earlier one carried: data, a SYN or a FIN.

@@ -234,9 +234,8 @@ func latest(now, due time.Time) time.Time {
 func (l *Lane) repair(now time.Time, r *registry) {
 	p := r.peer
 	host := l.lateHost(now, p)
-	if host.delay == 0 {
-		r.discard(func(c *packet) bool { return c.expired(now) })
-	} else {
+	r.discard(func(c *packet) bool { return c.expired(now, host) })
+	if host.delay > 0 {
 		r.markPassed(host)
 	}
 	switch {
@@ -261,12 +260,18 @@ func (l *Lane) repair(now time.Time, r *registry) {
 	l.review(now, r)
 }
 
-// expired reports whether the packet's transport has sent it again, if it still wanted to.
-func (c *packet) expired(now time.Time) bool {
-	if wire.IsIP(c.payload) {
-		return now.Sub(c.born) > tcpBackoff
+// expired reports whether the packet is left to its transport again. The path owns for long only those whose repeats it
+// can tell, or both would send them.
+func (c *packet) expired(now time.Time, host lateHost) bool {
+	age := now.Sub(c.born)
+	switch {
+	case wire.IsIP(c.payload):
+		return age > tcpBackoff
+	case wire.IsStreamSegment(c.payload):
+		return age > retryFor && host.delay == 0
+	default:
+		return age > maxWait
 	}
-	return now.Sub(c.born) > retryFor
 }
 
 // replace deals with a packet that was lost.

@@ -28,7 +28,7 @@ func (t *slot) absorbs(now time.Time, to addr.ID, payload []byte) bool {
 		return false
 	}
 	c := r.packets[r.overtaken+i]
-	if host.delay == 0 && c.expired(now) {
+	if c.expired(now, host) {
 		return false
 	}
 	l.counters.Absorbed++
