@@ -23,7 +23,7 @@ var mmTable = table{
 		ignored("tlb_flush_pending tlb_flush_batched context.ctx_id context.tlb_gen context.next_trim_cpumask context.global_asid "+
 			"context.asid_transition", "They keep this host's TLBs right."),
 		ignored("ahead_gaps ahead_count ahead_debt", "They are a cache for the search for room."),
-		ignored("futex.phash", "It is the table in which waiting threads are found. Its size changes only speed."),
+		ignored("futex.phash futex_phash futex_phash_new futex_ref futex_batches futex_atomic", "It is the table in which waiting threads are found. Its size changes only speed."),
 		ignored("mm_id futex.unique_id futex_unique_id", "They are the host's names for the address space."),
 		ignored("binfmt", "It is the loader of the executable, which is compared."),
 		ignored("user_ns", "It is the user namespace at the last exec. Those of the threads are compared."),
