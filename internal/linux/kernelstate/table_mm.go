@@ -17,7 +17,7 @@ var mmTable = table{
 		ignored("mm_count mm_users", aCount),
 		ignored("mmlist lru_gen owner", aMember),
 		ignored("pgtables_bytes hiwater_rss hiwater_vm rss_stat hugetlb_usage ksm_merging_pages ksm_rmap_items ksm_zero_pages", statistics),
-		ignored("mm_cid pcpu_cid mm_cid_next_scan sched_cache_grp numa_next_scan numa_scan_offset numa_scan_seq",
+		ignored("mm_cid pcpu_cid nr_cpus_allowed max_nr_cid mm_cid_next_scan sched_cache_grp numa_next_scan numa_scan_offset numa_scan_seq",
 			"They are the scheduler's working state."),
 		ignored("vma_writer_wait mm_lock_seq dup_waited dup_gave_up", aLock),
 		ignored("tlb_flush_pending tlb_flush_batched context.ctx_id context.tlb_gen context.next_trim_cpumask context.global_asid "+

@@ -11,7 +11,7 @@ var pipeTable = table{
 		presence("readers writers", "An end of file or a SIGPIPE depends only on whether there are any."),
 		ignored("files r_counter w_counter", "They count the opens of the pipe, by processes that do not move too."),
 		ignored("poll_usage pseudo_edgetrigger", "It notes that the pipe has been polled, and the next poll sets it again."),
-		ignored("tmp_page", "It is a cache."),
+		ignored("tmp_page prealloc", "They are caches of empty pages."),
 		ignored("user keeper nr_accounted", "They say whom this host charges for the pipe. Its size is compared."),
 	},
 }

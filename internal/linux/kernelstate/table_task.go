@@ -39,7 +39,8 @@ var taskTable = table{
 			"recent_used_cpu wake_cpu prio rt dl dl_server sched_class sched_task_group throttle_node throttled throttle_skips "+
 			"max_allowed_capacity migration_pending migration_disabled migration_flags pushable_tasks sched_contributes_to_load "+
 			"sched_migrated sched_task_hot sched_remote_wakeup sched_rt_mutex wake_q thread_info.cpu thread_info.status uclamp "+
-			"mm_cid last_mm_cid migrate_from_cpu mm_cid_active ipi_mask tick_dep_mask active_mm",
+			"mm_cid last_mm_cid migrate_from_cpu mm_cid_active ipi_mask tick_dep_mask active_mm scx "+
+			"iowait_cpu preferred_llc pref_llc_queued sched_cache_grp",
 			"They are the scheduler's working state. The policy, priority and niceness are compared."),
 		ignored("rseq.event rseq.ids rseq_event_mask", "The kernel works them out whenever the thread resumes."),
 		ignored("mems_allowed cpuset_mem_spread_rotor il_prev il_weight pref_node_fork numa_scan_seq numa_scan_period "+
@@ -67,7 +68,7 @@ var taskTable = table{
 		ignored("stack_canary stack_vm_area kstack_offset", "They are of the kernel's own stack."),
 		ignored("parent_exec_id self_exec_id user_dumpable", "They record past calls of exec, and how memory was left at an exit."),
 		ignored("audit_context sessionid btrace_seq bpf_storage perf_ctx_data utask unwind_info curr_ret_stack curr_ret_depth ret_stack "+
-			"ftrace_timestamp trace_overrun tracing_graph_pause patch_state",
+			"ftrace_timestamp ftrace_sleeptime trace_overrun tracing_graph_pause patch_state",
 			"They belong to the host's auditing, tracing and patching."),
 		ignored("perf_event_ctxp", "A profiler of the host's makes it, and it outlasts its events. Those of the process's own would be descriptors or areas."),
 		derived("semaphore_undo", "sysvsem", "Every thread has a list, which matters only if it is not empty.", semaphoreUndo),
