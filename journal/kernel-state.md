@@ -83,7 +83,7 @@ A Python program under `perch run`, as root, with two threads, timers, locks, pi
 | Difference after the move | Verdict |
 |---|---|
 | Every file's `f_cred`, and a socket pair's `sk_peer_cred`, has CRIU's capabilities and not the task's | **Changed in silence.** Calls that check the opener's rights would pass. |
-| A mapping's file no longer holds the `flock` of the descriptor that it was mapped from | **Lost in silence.** Closing the descriptor then frees a lock that the mapping had kept. |
+| A mapping's file no longer holds the `flock` of the descriptor that it was mapped from | **Lost in silence.** Closing the descriptor then frees a lock that the mapping had kept. [Since carried](standby-kinds.md). |
 | Listeners and bound UDP sockets have a `sock_reuseport`, though they never had `SO_REUSEPORT` | **It was a wrong answer, and is fixed.** See below. |
 | Anonymous areas have `VM_NORESERVE` | **Changed in silence.** They are no longer charged against overcommit. |
 | Keep-alive times, IPv4's TTL and each thread's slice are set to the source's defaults, where they were unset | Changed, mildly: they no longer follow the host. |
@@ -98,7 +98,7 @@ A second program had some fifty unusual settings. It was rightly refused for `SO
 
 | Difference after the move | Verdict |
 |---|---|
-| A file has lost `POSIX_FADV_RANDOM` | **Lost in silence.** It changes only speed. |
+| A file has lost `POSIX_FADV_RANDOM` | **Lost in silence.** It changes only speed. [Since carried](standby-kinds.md). |
 | A connection has lost a `TCP_MAXSEG` that was set after its handshake | **It was a wrong answer, and is fixed.** See below. |
 | The credentials of a file's opener and owner lose their `securebits`, or a session keyring, or gain capabilities | As for `f_cred`, above. |
 | `mm.context.flags` gains 4, probably `MM_CONTEXT_LOCK_LAM` | A declaration is lacking. |

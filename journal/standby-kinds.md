@@ -27,6 +27,8 @@ A standby that may choose ids still uses `clone3`, since other processes of its 
 
 `prlimit` on another user's process needs `CAP_SYS_RESOURCE` even to read, so the standby sets its own limits. Only a hard limit that must rise is set from outside. Priorities and affinities are set from outside, since to raise them takes a privilege.
 
+The default limits on processes and pending signals follow a host's memory, so without that capability no task could use a standby on a smaller host. CRIU ignored the failure, and left the task with both of its own limits. Both engines now lower those two, and refuse for any other before the freeze.
+
 **Files are opened with the credentials that the source had then.** If the source has given up privileges, the standby's first thread does so in the first round, and a spare thread, the founder, keeps the first credentials until the freeze. Each descriptor is opened by whichever of the two is like its `f_cred`. A third set of credentials is refused by the witness.
 
 A wrong guess: a thread's `cred` is not its own while it is inside a call of an overlay file system, which lends it the mounter's. That refused 8 of 14 moves of a container that wrote to its layer. `real_cred` is read now.
@@ -45,6 +47,10 @@ Three ways in which the copy's areas could never merge again, so that `mremap` f
 
 `i_ctime_nsec` has a bit that any `stat` sets. Until that was masked, every file seemed to have changed.
 
+**Tracking cut a growing shared mapping in two,** at the source and under both engines. A registration began at such an area's listed end, and so took just its new tail. Registrations now run through every area that the kernel accepts.
+
+**A standby's stack once grew by itself,** which the witness refused. The likely cause is that another process read its `cmdline`: that still pointed into its first stack, which happened to lie just below the source's. The layout is now set in the first round. This was not reproduced.
+
 **Sparse memory swelled,** from 12 to 1,034 MiB, since each lone page that was written under `MADV_HUGEPAGE` took a huge one. A standby now has huge pages off until its last round, except while it faults in the blocks that were huge at the source.
 
 ## Timers that send signals
@@ -52,6 +58,10 @@ Three ways in which the copy's areas could never merge again, so that `mremap` f
 `ITIMER_REAL` may fire in either copy at any moment of the freeze. It is read after the signals that wait, and one that has fired since is set to fire at once, where its two signals become one. The witness compares "set, or its signal waits", and neither by itself. A row with a period of 1.5 ms tests that.
 
 POSIX timers are still refused, in the first round. Their signals do not merge, and carry counts of overruns, so they need their own protocol. None of the benchmark's servers has one.
+
+## Clocks
+
+A standby's offsets are worked out from the two hosts' times of day, so a target that was ahead made the task's clocks jump. Each round now starts with a reading, and the freeze refuses if even the soonest shows a lead of over 250 ms. A smaller lead passes for a longer freeze. To ignore the time of day would turn every delay of the preface into a wait in the freeze.
 
 ## Another vDSO
 

@@ -20,7 +20,7 @@ CRIU rebuilds a whole process inside the freeze: about 60 ms for a redis, and 22
 
 1. A descriptor that no type claims, or an area with a flag that is not listed, is refused in every round.
 2. Members that nothing carries are in `processFixed` and `threadFixed`, and must equal those of the fresh standby. So a runtime's own seccomp filter passes, and a second one does not. The memory's flags are compared whole, so a new bit is refused.
-3. The finished standby is read back with the same programs (`readback.go`).
+3. The finished standby was at first read back with the same programs. The witness has replaced that.
 4. The `Witness` is the place for the comparison of all kernel state by BTF.
 
 | The check's silent loss | Now |
@@ -34,7 +34,7 @@ All are rows of `TestEachKindIsCarriedOrRefused`.
 
 **Repair mode is avoided at the source.** It outlasts a mover that is killed, and a program that writes to such a socket loses the data. BPF gives the sequence numbers and windows, and `MSG_PEEK` the unread bytes. Only unacknowledged data needs the mode. That is refused unless the caller gives `BeforeRepair`, which is where today's guard against a mover's death must go.
 
-**Rseq areas are registered in the freeze.** The kernel writes to one whenever its thread runs. The prototype registered ahead, resent the spoiled pages, and still left the source's processor number in place. Registering after the last pages costs one run of each thread, all at once, and has neither fault.
+**Registers and rseq areas** were at first set in the freeze, and are now set ahead: see [standby-threads.md](standby-threads.md).
 
 **Clocks.** A time namespace's offsets are fixed before its first process, so the preface carries the source's clocks, and the time of day by which the target corrects them for its delay. The last round carries the clocks as of the stop, and the target waits until it has passed them, or refuses beyond 100 ms. Every test's task has clocks that are 1,000 hours from its host's.
 
@@ -67,16 +67,9 @@ So only the small redis is within its target of 10 ms. The targets for the next 
 - The first JVM was refused for two bits of its memory's flags that nobody had listed: it sets `coredump_filter`. That is refusal by default at work, and the filter is now carried.
 - A dropped uid looked carried, by the program's own account. The comparison by BTF showed that its sockets belonged to root. They now get their owner.
 
-## What is wrong today
+## What was wrong at first
 
-Each of these can give a wrong answer, and must be carried or refused before the engine is used.
-
-1. **Nothing implements `Witness` yet;** `internal/linux/kernelstate` is meant to. Without it, whatever the records omit is lost in silence: socket options outside `socketOptions`, a listener's buffer sizes, I/O priority, the subreaper flag, sessions, `SEM_UNDO`, session keyrings, security labels, the contents of seccomp filters, AMX's permission, a lock that only a mapping holds, and namespaces that the process made for itself.
-2. **A wait with a relative timeout starts again,** and so ends late, at the target. A timed `epoll_wait` also does so at the source, at each stop. The CRIU path has the deadlines (`hidden.Thread.Restart`); use its way.
-3. **Mapped files are trusted by their paths,** and open files by path and size. A mapped file that `part/files` replaces after a round stays the old one in the standby.
-4. **Files are opened with the standby's privileges,** before it drops them, so `f_cred` is root's.
-5. A signal that is sent to the source's process id after the last round is lost, as it is with CRIU.
-6. The processors' features are not compared, except for the size of their registers.
+The first engine had no witness, began timed waits again, trusted mapped files by their paths, opened files as root, and did not compare processors. Those are mended. [standby-kinds.md](standby-kinds.md) lists what is still wrong, and what is still refused.
 
 One trial compared thirteen of the table's rows with `internal/linux/kernelstate`, which was written at the same time. It took about 1 ms for both snapshots of a small process, and would have refused every one, for these differences:
 
@@ -86,15 +79,11 @@ One trial compared thirteen of the table's rows with `internal/linux/kernelstate
 | `TIF_SINGLESTEP` and `TIF_FORCED_TF` in the first thread | The stub's last step leaves them until the detach. Declare them, or end that step another way. |
 | An accepted connection's `skc_daddr`, `skc_ipv6only`, `sk_max_ack_backlog`, `mcast_hops`, `mcast_oif` | They are inherited from its listener or its SYN. Declare them. |
 | `user_mss`, `mss_clamp` | `tcprepair` sets `TCP_MAXSEG`, and caps it at 32,767. Declare or undo that. |
-| `f_cred` | Item 4. |
+| `f_cred` | Open files with the source's credentials. |
 | `O_LARGEFILE` on a pipe's second end | It is opened through `/proc`. Keep both ends of one `pipe` call. |
 | A timerfd's `settime_flags`, `expired`, `is_queued` | It is set by an absolute deadline, which may have passed. Declare them. |
 
-## What is refused, and so not yet built
-
-POSIX timers and `setitimer`, signalfd, pipes to other processes (which a container's output is), connections that are opening or closing, a one-shot watch that has fired, Unix and UDP sockets, files in `/proc` and `/sys`, protection keys, `membarrier`, `mlock`, named areas, children, and a differing vDSO. Threads get their ids from `clone3`, so the standby must start with `CAP_CHECKPOINT_RESTORE`. A race with a running process can also give a needless refusal or error, as when a descriptor is closed while it is read.
-
-The tests lack: a mover killed at random instants outside the freeze, the target's mover killed, IPv4 connections, two kernels, and two machines. Only a benchmark has a hard writer, and nothing checks that the throttle is what lets it converge.
+The first tests lacked: a mover killed at random instants outside the freeze, the target's mover killed, IPv4 connections, two kernels, and two machines. Only a benchmark has a hard writer, and nothing checks that the throttle is what lets it converge.
 
 ## How it is wired in
 
