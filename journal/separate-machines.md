@@ -68,7 +68,7 @@ The runs of one seed were made in turn. "Stolen" is the share of the worst machi
 | | Nothing moves | 8206 | | | | | 13 | |
 
 Every run of 0.6 broke the promise of 2 s, and no other did. The standby carried every task that it was asked to. Under the busy loops one JVM needed a second try, and the dead target aborted two moves and took one JVM with it.
-The order and the cheaper mover, with no new engine, took CRIU from 5,664 to 882 ms. The standby took that to about 260.
+Between the rounds CRIU went from 5,664 to 882 ms, in one run each. These runs cannot tell the order's share of that from the cheaper mover's.
 
 The median steps of a freeze in seed 8201, from `PERCH_STAMPS`, in ms:
 

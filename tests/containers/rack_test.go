@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"perch.example/perch/client"
@@ -83,21 +84,22 @@ func TestTheBenchmarkKillsInMidCopy(t *testing.T) {
 }
 
 // Three workers hold two sources, two targets and all else, on a network of ordinary packets. A target is lost before
-// the drain, and the leader and a router as it starts.
+// the drain, and the leader and a router as it starts. The workers have only a pack's tools.
 func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
 	r := playScenario(t, `{duration: 6m, fleet: {hosts: 4, hosts_per_rack: 2, tasks: 2, routers: 2}, traffic: {zipf: 1},
 		containers: {after: 1s, client_hosts: 2, groups: [{name: db, program: redis-aof, count: 2, data: 2MiB, volume: 1MiB, rate: 50}]},
 		events: [{at: 1s, drain: {rack: 0, then: kill, when: drained}}, {at: 0s, hog: {loops: 1, for: 100ms}},
 			{at: 1s, kill: {nodes: "store:leader"}}, {at: 1s, kill: {nodes: "router:0"}}, {at: 0s, kill: {nodes: "host:3"}}]}`,
-		`ip link set lo up mtu 1500; "$0" bench key key
+		`ip link set lo up mtu 1500; "$0" bench key key; "$0" bench pack disks/pack
+		perch=$PWD/disks/pack/bin/perch PATH=/usr/bin:/bin
 		for n in 2 3 4; do
 			mkfifo log$n
-			setpriv --pdeathsig TERM "$0" bench worker --listen 127.0.0.$n:7399 --key key 2>log$n & workers="$workers $!"
+			setpriv --pdeathsig TERM "$perch" bench worker --listen 127.0.0.$n:7399 --key key 2>log$n & workers="$workers $!"
 			eval "exec $((n+1))<log$n"; read listening <&$((n+1))
 		done
 		trap 'kill $workers; wait' EXIT
-		"$0" bench rack.yaml --report report.json --engine criu --key key --workers 127.0.0.2:7399,127.0.0.3:7399,127.0.0.4:7399`,
-		"redis-server", "bridge", "setpriv")
+		"$perch" bench rack.yaml --report report.json --engine criu --key key --workers 127.0.0.2:7399,127.0.0.3:7399,127.0.0.4:7399`,
+		"redis-server", "memcached", "javac", "node", "python3", "bridge", "patchelf", "setpriv")
 	var placed []string
 	for _, w := range r.Workers {
 		placed = append(placed, fmt.Sprint(w.MTU, w.Nodes[len(w.Nodes)-2:]))
@@ -116,6 +118,24 @@ func TestTheBenchmarkDrainsOnWorkers(t *testing.T) {
 	}
 	if c.SentBytes < 2*3<<20 || c.SourceWork.Execs == 0 || c.TargetWork.Execs == 0 || r.MoveCPU == nil || r.Floor.ClientLate.N == 0 {
 		t.Errorf("it measured %+v, %+v and %+v", c, r.MoveCPU, r.Floor)
+	}
+}
+
+func TestTheBenchmarkSaysWhyAnAgentDidNotStart(t *testing.T) {
+	need(t)
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "criu"), []byte("#!/bin/sh\nexit 1\n"), 0o700))
+	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), []byte(`{duration: 1m, fleet: {hosts: 1, tasks: 1, store_replicas: 1, routers: 1},
+		containers: {groups: [{name: db, program: redis, count: 1, data: 1MiB, rate: 1}]}}`), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, binary.Path, "bench", "rack.yaml")
+	cmd.Dir, cmd.Cancel = dir, func() error { return cmd.Process.Signal(os.Interrupt) }
+	cmd.Env = append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"))
+	out, err := cmd.CombinedOutput()
+	if !strings.Contains(string(out), "did not start") || !strings.Contains(string(out), filepath.Join(dir, "criu")) {
+		t.Errorf("%v\n%s", err, out)
 	}
 }
 
