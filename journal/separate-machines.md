@@ -81,3 +81,16 @@ The median steps of a freeze in seed 8201, from `PERCH_STAMPS`, in ms:
 - **Small rounds are slow for their size.** One of 320 KiB took 9 ms and one of 855 KiB took 20, which is a tenth of the link's rate.
 - **The source's CPU binds the drain.** It had 5.5 of 8 cores busy, or 2.8 of 4, and its link carried a third of what it can. The first move starts a second after the request.
 - **On 4 cores, tasks that are not moving stall for three times the target.**
+
+## Third round, at 5f0bde79
+
+A source now admitted preparations by its idle cores, and froze one task at a time. These runs wrote detailed stamps, and each had a machine that lost over 10% of its time.
+
+| Scenario | Seed | p99 stall, ms: worst group; next | Freeze, ms: median; p99 | Drain, s | CPU-s a move: source; target | `quiet_ms`, p99 | Stolen |
+|---|---|---|---|---|---|---|---|
+| `full-host` | 8301 | 123; 69 | 32; 80 | 15.7 | 0.80; 0.80 | 61 | 22% |
+| | 8303 | 86; 60 | 24; 60 | 13.4 | 0.71; 0.63 | 35 | 11% |
+| `two-sources` | 8302 | 296; 230 | 51; 200 | 29.2 | 0.84; 0.89 | 81 | 30% |
+
+A JVM's "read and send" fell from 50 ms to 12. `full-host`'s source had only 4.6 of its 8 cores busy.
+In `two-sources` the bottleneck moved to a target, where 30 to 49 threads waited for 4 cores. It had the five worst stalls, and one move to it aborted because it did not answer in time.
