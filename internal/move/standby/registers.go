@@ -96,78 +96,93 @@ func (registerKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
-	offsets := sync.OnceValues(func() (Clocks, error) { return clockOffsets(s.pid) })
-	var changes []contextChange
-	var vectors []byte
+	reader := contextReader{source: s, offsets: sync.OnceValues(func() (Clocks, error) { return clockOffsets(s.pid) })}
 	found := 0
 	for i := range records {
-		r := &records[i]
-		th := s.threads.byAddress[r.Address]
-		if th == nil {
-			continue
-		}
-		found++
-		general, change := r.general(), contextChange{ID: th.ID}
+		th := s.threads.byAddress[records[i].Address]
 		switch {
+		case th == nil:
 		case s.frozen:
-			general, change.Deadline, err = s.readStopped(th.tid, r, offsets)
-		case th.tid == s.pid || r.OnProcessor != 0 || general.Registers.Rax != underWay || general.Registers.Cs != longMode:
-			continue // The standby's first thread runs the stub until the end.
-		default:
-			foreseeWait(&general.Registers)
+			found++
+			err = reader.addStopped(th, &records[i])
+		case th.tid != s.pid: // The standby's first thread runs the stub until the end.
+			reader.addIfAsleep(th, &records[i])
 		}
 		if err != nil {
 			return err
-		}
-		vectors, err = s.engine.vectors.pack(vectors[:0], bytesOf(&r.Vectors)[:s.engine.vectorsSize])
-		if err != nil {
-			if s.frozen {
-				return err
-			}
-			vectors, err = nil, nil
-			continue
-		}
-		if general != th.general || change.Deadline.End != 0 {
-			th.general, change.General = general, bytesOf(&general)
-		}
-		if !bytes.Equal(vectors, th.vectors) || uint32(r.KeyRights) != th.keyRights {
-			th.vectors, th.keyRights = bytes.Clone(vectors), uint32(r.KeyRights)
-			change.Vectors, change.KeyRights = th.vectors, th.keyRights
-		}
-		if change.General != nil || change.Vectors != nil {
-			changes = append(changes, change)
 		}
 	}
 	if s.frozen && found != len(s.threads.byAddress) {
 		return errors.New("a thread has ended in the freeze")
 	}
-	return s.putNow(changes)
+	return s.putNow(reader.changes)
+}
+
+// A contextReader gathers a round's changes.
+type contextReader struct {
+	source *Source
+	// offsets are those of the task's clocks.
+	offsets func() (Clocks, error)
+	changes []contextChange
+	packed  []byte
+}
+
+func (c *contextReader) addIfAsleep(th *sourceThread, r *contextRecord) {
+	general := r.general()
+	if r.OnProcessor != 0 || general.Registers.Rax != underWay || general.Registers.Cs != longMode {
+		return
+	}
+	foreseeWait(&general.Registers)
+	_ = c.add(th, r, general, deadline{}) // If the thread still has registers that are not carried, the freeze refuses them.
+}
+
+func (c *contextReader) addStopped(th *sourceThread, r *contextRecord) error {
+	engine, general := c.source.engine, r.general()
+	isInCall := int64(general.Registers.Orig_rax) >= 0 && general.Registers.Rax != unix.SYS_RESTART_SYSCALL
+	if r.OnProcessor != 0 || !isInCall {
+		// Ptrace waits until the thread has left its processor, after which the kernel has saved all.
+		regs, err := trace.Thread(th.tid).Resumable()
+		if err != nil {
+			return err
+		}
+		if *r, err = readOne[contextRecord](engine.contexts, th.tid); err != nil {
+			return err
+		}
+		general = generalState{regs, r.general().Mask}
+	}
+	if general.Registers.Cs != longMode {
+		return refuse("a thread runs 32-bit code")
+	}
+	end, err := engine.describeWait(&general.Registers, &r.Restart, c.offsets)
+	if err != nil {
+		return err
+	}
+	return c.add(th, r, general, end)
+}
+
+// add notes whatever differs from what has been sent.
+func (c *contextReader) add(th *sourceThread, r *contextRecord, general generalState, end deadline) (err error) {
+	engine := c.source.engine
+	if c.packed, err = engine.vectors.pack(c.packed[:0], bytesOf(&r.Vectors)[:engine.vectorsSize]); err != nil {
+		return err
+	}
+	change := contextChange{ID: th.ID, Deadline: end}
+	if general != th.general || end.End != 0 {
+		th.general = general
+		change.General = bytesOf(&th.general)
+	}
+	if !bytes.Equal(c.packed, th.vectors) || uint32(r.KeyRights) != th.keyRights {
+		th.vectors, th.keyRights = bytes.Clone(c.packed), uint32(r.KeyRights)
+		change.Vectors, change.KeyRights = th.vectors, th.keyRights
+	}
+	if change.General != nil || change.Vectors != nil {
+		c.changes = append(c.changes, change)
+	}
+	return nil
 }
 
 // longMode is the code segment of a 64-bit program.
 const longMode = 0x33
-
-// readStopped completes a stopped thread's record.
-func (s *Source) readStopped(tid int, r *contextRecord, offsets func() (Clocks, error)) (g generalState, d deadline, err error) {
-	g = r.general()
-	isInCall := int64(g.Registers.Orig_rax) >= 0 && g.Registers.Rax != unix.SYS_RESTART_SYSCALL
-	if r.OnProcessor != 0 || !isInCall {
-		// Ptrace waits until the thread has left its processor, after which the kernel has saved all.
-		regs, err := trace.Thread(tid).Resumable()
-		if err != nil {
-			return g, d, err
-		}
-		if *r, err = readOne[contextRecord](s.engine.contexts, tid); err != nil {
-			return g, d, err
-		}
-		g = generalState{regs, r.general().Mask}
-	}
-	if g.Registers.Cs != longMode {
-		return g, d, refuse("a thread runs 32-bit code")
-	}
-	d, err = s.engine.describeWait(&g.Registers, &r.Restart, offsets)
-	return g, d, err
-}
 
 func (registerKind) receive(t *Standby) error {
 	var changes []contextChange
