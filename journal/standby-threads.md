@@ -43,7 +43,14 @@ The third row's parts were not timed apart. A later profile gave 25 ms of proces
 | 1 GiB, with 60,000 random pages written a second | 13 | 17 | 2.9 |
 | 4 GiB, likewise | 15 | 19 | 8.2 |
 
-The heaps stand for a redis at 20,000 writes a second. No real redis of that size, and no heap of 8 GiB, was timed here. Through the agents under containerd, `BenchmarkStall`'s JVM waited 28 ms in the median, before the last two rows. **So the JVM's target of 20 ms is not met.**
+No heap of 8 GiB was timed. A client's longest wait through the agents, under containerd, with everything on the same three cores:
+
+| Benchmark | Moves | Median ms | Worst | Target |
+|---|---|---|---|---|
+| `BenchmarkStall`, the JVM | 9 | 21 | 25 | 20 |
+| `BenchmarkLargeRedis`, 1 GiB at 20,000 writes a second | 5 | 38 | 132, in the rounds | 25 |
+
+**Neither target is met.** Under 1% of the machine's time was stolen. That redis writes about 240 MB of scattered pages a second, and the rounds carried about 330 on those cores, so they stopped shrinking at 3 to 7 MiB. Pages were 23 ms of its freeze of 30. Each takes a call to read and a call to write, and then passes through both agents.
 
 A run in turn with the first engine, on an idle machine, failed: its kernel had members that the witness did not yet know. The first engine took 45, 46 and 85 ms there.
 
@@ -99,6 +106,7 @@ A long round protects its pages again just before it reads them, as CRIU's round
 
 ## Left to try
 
+- Scattered pages decide a busy redis's freeze. Read and write them on several threads, or throttle the task in its last rounds.
 - Stopping threads is the largest part at 1,000: 11 µs each, and 7 more to let them go.
 - Copying costs about 2 CPU seconds a GiB for both ends of a busy heap, over half of it in `/proc/PID/mem`. `UFFDIO_COPY` at the target would spare the clearing of each page, and one copy.
 - The witness and the survey read the same threads and areas. One could feed the other.
