@@ -17,21 +17,24 @@ The script drains the hosts in turn, or moves each task to and fro. It can aim e
 |---|---|---|---|---|
 | **A container's second read-only bind of one directory becomes writable,** and it overwrites the host's file. 0.6 does it too. | CRIU | 41b37d53 | The standby refused a container that CRIU had moved, since its mounts differed from a fresh one's. | 8d474e1b |
 | **Sparse memory with `MADV_HUGEPAGE` swells,** from 12 to 1,034 MiB, and a trimmed heap from 23 to 410. | Standby | f8c5895a | `holds-ordinary-tasks-move` | ff182622 |
-| A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | |
+| **A one-shot timer that comes due in the dump never fires.** 0.6 does it too. | CRIU | dc28a2c7 | `alarms` hung after 58 moves; `move-loses-a-timer-that-is-due` | a91ab62c |
+| A blocking `connect` that is stopped just after its handshake fails with `EISCONN`. 0.6 does it too. The standby refused that state, and so handed it to CRIU. | CRIU | dc28a2c7 | `dialing`; `move-fails-a-connect-that-has-succeeded`, which needs busy cores | CONNECTFIX |
+| The rounds cut a growing shared mapping in two, at the source, and its next `mremap` fails. 0.6 does it too. | Both | 3face477 | An aborted move of `growing-file`; `rounds-cut-a-growing-mapping-in-two` | dc28a2c7 |
+| A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | 1e68c8ef |
 | A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
 | Nor can an area that `mprotect` had divided when it moved. | Standby | 8b1e724c | Reading; `divided-area` | f8c5895a |
 | A sleep starts again, and so ends late. Its authors had listed that. | Standby | 45b0fc74 | `timed-waits` | f8c5895a |
 | A thread that is stopped in the vDSO adds the target's offset to the source's clock, so one reading is wrong by the difference of their uptimes. | Both | 8b1e724c | Disassembly. Of 3,000 stops of a thread that only reads the clock, 4 fell in those five instructions. **The wrong reading was never seen:** that takes two kernels. | f8c5895a, 75de9b60 |
 | Nothing looked for pinned pages, or for an `exec` between rounds. | Standby | 43e0a8f8 | Only reading | 4f67a930 |
 | If the target's time of day is ahead, `CLOCK_MONOTONIC` jumps by as much, up to 10 s. | Standby | 20b2d390 | Only reading | |
-| While both DaemonSets are paused, a crashing pod becomes ready, though nothing listens. | | 43e0a8f8 | Reading; `absent-daemons-make-a-crashing-pod-ready` | |
+| While both DaemonSets are paused, a crashing pod becomes ready, though nothing listens. | | 43e0a8f8 | Reading; `absent-daemons-make-a-crashing-pod-ready` | a3285a0f |
 
 Four false refusals were found too:
 
 - A thread that is inside overlayfs has its mounter's credentials. That refused 8 of 14 tries of one container. Fixed in 954e4cc3.
 - A mover's first thread was left in a container's IPC namespace, about once in 100 moves. Fixed in 7f76dbcd.
 - memcached's connections were given keep-alive settings that they had never set. Fixed in 966fb481.
-- runc's own `SIGURG` can still be pending in a standby. That refused 22 tries of a Go server in the freeze, beside 68 that committed.
+- runc's own `SIGURG` can still be pending in a standby. That refused 22 tries of a Go server in the freeze, beside 68 that committed. Fixed in 9a132d99.
 
 ### What held
 
@@ -45,9 +48,22 @@ Four false refusals were found too:
 | Full, half-closed and opening connections | Standby | 966fb481 | 11,893 | 60 | 0 |
 | Go, with 300 connections, edges and `splice` | Standby | 0613e8fb | 30,179 | 108 | 0 |
 | Podman, with movers and agents killed in the freeze, seed 71008 | Standby | 0613e8fb | 28,858 | 10 | 41 |
-
+| Every kind of fault, after the path's new handling of overload, seed 71009 | Standby | 629afad4 | 38,637 | 107 | 65 |
+| Fourteen activities, with cancels in the freeze | Standby | dc28a2c7 | 49,677 | 316 | 0 |
+LASTRUNS
 A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
 One run, with seed 71003, failed by the divided area above. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
+Two runs of 206 and 558 moves failed only by the timer and the `connect` above.
+
+These held too:
+
+- `tests/checker`, seed 71101, at 3face477: 26,210 calls, 3,936 moves and 227,981 messages.
+- A Podman pod whose two containers contend for robust mutexes in a volume and in `/dev/shm`, through 10 moves by standbys and 4 cancels.
+- `podman exec`, `pause`, `top` and the log of a container that standbys have moved, and a container near its limit on memory.
+- Some 45 of the small tasks of `holds-ordinary-tasks-move` under Podman, of which about two thirds went by the standby.
+
+**What found most.** Reading found the standby's first faults, and its authors had usually fixed one within ten minutes. The three old faults of CRIU's came only from a program that checks itself without pause,
+through hundreds of moves on crowded cores. No kill, pause or partition found anything.
 
 **Processor state.** The four scripts on it hold at 43e0a8f8. The two on AMX and on speculation move their programs, also with `TILES=1`, and the two on protection keys are refused unharmed.
 `TestStateIsCarried` and `TestSettingsAreCarried` pass in every row. The rows for tagged addresses, `PR_SET_IO_FLUSHER`, `PR_SCHED_CORE` and I/O ports skip here.
@@ -60,7 +76,8 @@ One run, with seed 71003, failed by the divided area above. One, with seed 71005
 
 **Left as it is, under both engines.** After a move, new threads get ids that ended ones have had, sooner than they would have.
 
-**Not tested here:** a container that is not root's, since this machine lacks `CAP_SYS_RESOURCE` and so refuses it; two kernels or two machines; huge pages set to `always`; power cuts under the standby.
+**Not tested here:** a container that is not root's, since this machine lacks `CAP_SYS_RESOURCE` and so refuses it; two kernels or two machines; huge pages set to `always`; power cuts and Kubernetes under the standby.
+`restart --from-checkpoint` was not reached: the target was killed 14 times in a standby's freeze, and each move either aborted unharmed or had already committed.
 
 ### Changed tests
 
@@ -75,6 +92,11 @@ One run, with seed 71003, failed by the divided area above. One, with seed 71005
 | `TestAChangeAfterTheRoundsIsRefusedInTheFreeze` uses `PR_SET_MDWE` | As strict. |
 | The standby's row `waits` has an endless `epoll_wait` | It no longer demands that a timed one goes on, which is the listed bug `move-ends-a-timed-wait`. The other four waits must now keep their deadlines, which is stricter. |
 | `TestWhatEachMoveOfADrainCosts` | The upper limits are as strict or stricter. The lower ones for BPF only show that the counter counts. |
+| That test now plays both engines | CRIU's limits are unchanged, and the standby has its own. |
+| The standby's rows for alarms and socket pairs | They demand a move in place of a refusal, which is stricter. |
+| The comparison of kernel state lost its row `affinity` | **Less strict, by design:** a thread that has just its host's processors gets the next host's. One row of the engine's checks a thread that has chosen its own. |
+| `TestTheWitnessDecides` became `TestTheWitnessFindsWhatNoKindLists` | Stricter, since its witness is real. |
+| `TestUnreadDataIsCarried` and `TestAnotherVDSOIsRefused` | As strict. |
 | The test of huge pages ignored a check's error | That was weaker, and has been undone. |
 | `TestAStarvedHostTellsItsTasksHowLongPacketsWait` | Stricter on recovery. Its first check, that one pause does not count, now comes after the host has caught up, since a host now reports its lag for as long as that lasts. So it shows only that a pause leaves no memory. |
 
