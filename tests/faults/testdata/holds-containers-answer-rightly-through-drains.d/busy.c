@@ -123,14 +123,17 @@ static void large_areas(void) {
 	}
 }
 
-// An area is divided by its protection for a long time, and is then one again, which mremap demands.
+// Each area is divided by its protection for a second, and is then one again, which mremap demands.
 static void divided_area(void) {
-	while (step(0)) {
-		char *at = memset(mmap(0, 12 * PAGE, RW, ANONYMOUS, -1, 0), 1, 12 * PAGE);
+	static char *areas[400];
+	for (int n = 0; step(2000); n = (n + 1) % 400) {
+		char *at = areas[n];
+		if (at) {
+			need(!mprotect(at, 12 * PAGE, RW) && (at = mremap(at, 12 * PAGE, 13 * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED && at[5 * PAGE] == 1);
+			munmap(at, 13 * PAGE);
+		}
+		areas[n] = at = memset(mmap(0, 12 * PAGE, RW, ANONYMOUS, -1, 0), 1, 12 * PAGE);
 		need(!mprotect(at + 4 * PAGE, 4 * PAGE, random() % 2 ? PROT_NONE : PROT_READ));
-		usleep(2000000);
-		need(!mprotect(at, 12 * PAGE, RW) && (at = mremap(at, 12 * PAGE, 400 * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED && at[5 * PAGE] == 1);
-		munmap(at, 400 * PAGE);
 	}
 }
 
