@@ -23,10 +23,11 @@ The script drains the hosts in turn, or moves each task to and fro. It can aim e
 | A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | 1e68c8ef |
 | A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
 | Nor can an area that `mprotect` had divided when it moved. | Standby | 8b1e724c | Reading; `divided-area` | f8c5895a |
+| That fix, and CRIU's staging, cover only an area that stands still. One that is made and divided during the rounds still stays apart. 0.6 does it too. | Both | ef173e4c | `divided-area`, made sharper; `move-keeps-a-divided-area-apart`. Two guesses at a layout that fails while standing still were wrong. | **Open.** No fix has been tried. |
 | A sleep starts again, and so ends late. Its authors had listed that. | Standby | 45b0fc74 | `timed-waits` | f8c5895a |
 | A thread that is stopped in the vDSO adds the target's offset to the source's clock, so one reading is wrong by the difference of their uptimes. | Both | 8b1e724c | Disassembly. Of 3,000 stops of a thread that only reads the clock, 4 fell in those five instructions. **The wrong reading was never seen:** that takes two kernels. | f8c5895a, 75de9b60 |
 | Nothing looked for pinned pages, or for an `exec` between rounds. | Standby | 43e0a8f8 | Only reading | 4f67a930 |
-| If the target's time of day is ahead, `CLOCK_MONOTONIC` jumps by as much, up to 10 s. | Standby | 20b2d390 | Only reading | |
+| If the target's time of day is ahead, `CLOCK_MONOTONIC` jumps by as much, up to 10 s. | Standby | 20b2d390 | Only reading | d183cfb1 |
 | While both DaemonSets are paused, a crashing pod becomes ready, though nothing listens. | | 43e0a8f8 | Reading; `absent-daemons-make-a-crashing-pod-ready` | a3285a0f |
 
 Four false refusals were found too:
@@ -50,10 +51,11 @@ Four false refusals were found too:
 | Podman, with movers and agents killed in the freeze, seed 71008 | Standby | 0613e8fb | 28,858 | 10 | 41 |
 | Every kind of fault, after the path's new handling of overload, seed 71009 | Standby | 629afad4 | 38,637 | 107 | 65 |
 | Fourteen activities, with cancels in the freeze | Standby | dc28a2c7 | 49,677 | 316 | 0 |
+| Twelve activities and Go | Standby | ef173e4c | 49,479 | 368 | 0 |
 LASTRUNS
 A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
 One run, with seed 71003, failed by the divided area above. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
-Two runs of 206 and 558 moves failed only by the timer and the `connect` above.
+Two runs of 206 and 558 moves failed only by the timer and the `connect` above, and one of 366 only by the divided area.
 
 These held too:
 
