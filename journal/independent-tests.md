@@ -18,7 +18,7 @@ The script drains the hosts in turn, or moves each task to and fro. It can aim e
 | **A container's second read-only bind of one directory becomes writable,** and it overwrites the host's file. 0.6 does it too. | CRIU | 41b37d53 | The standby refused a container that CRIU had moved, since its mounts differed from a fresh one's. | 8d474e1b |
 | **Sparse memory with `MADV_HUGEPAGE` swells,** from 12 to 1,034 MiB, and a trimmed heap from 23 to 410. | Standby | f8c5895a | `holds-ordinary-tasks-move` | ff182622 |
 | **A one-shot timer that comes due in the dump never fires.** 0.6 does it too. | CRIU | dc28a2c7 | `alarms` hung after 58 moves; `move-loses-a-timer-that-is-due` | a91ab62c |
-| A blocking `connect` that is stopped just after its handshake fails with `EISCONN`. 0.6 does it too. The standby refused that state, and so handed it to CRIU. | CRIU | dc28a2c7 | `dialing`; `move-fails-a-connect-that-has-succeeded`, which needs busy cores | CONNECTFIX |
+| A blocking `connect` that is stopped just after its handshake fails with `EISCONN`. 0.6 does it too. The standby refused that state, and so handed it to CRIU. | CRIU | dc28a2c7 | `dialing`; `move-fails-a-connect-that-has-succeeded`, which needs busy cores | **Open.** No fix has been tried. |
 | The rounds cut a growing shared mapping in two, at the source, and its next `mremap` fails. 0.6 does it too. | Both | 3face477 | An aborted move of `growing-file`; `rounds-cut-a-growing-mapping-in-two` | dc28a2c7 |
 | A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | 1e68c8ef |
 | A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
@@ -52,7 +52,6 @@ Four false refusals were found too:
 | Every kind of fault, after the path's new handling of overload, seed 71009 | Standby | 629afad4 | 38,637 | 107 | 65 |
 | Fourteen activities, with cancels in the freeze | Standby | dc28a2c7 | 49,677 | 316 | 0 |
 | Twelve activities and Go | Standby | ef173e4c | 49,479 | 368 | 0 |
-LASTRUNS
 A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
 One run, with seed 71003, failed by the divided area above. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
 Two runs of 206 and 558 moves failed only by the timer and the `connect` above, and one of 366 only by the divided area.
