@@ -42,6 +42,8 @@ type network struct {
 
 func newNetwork() *network {
 	n := new(network)
+	n.mu.Lock() // The device sends packets of its own at once.
+	defer n.mu.Unlock()
 	n.clients = n.openHost(client6, client4)
 	return n
 }
