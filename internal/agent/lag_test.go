@@ -289,3 +289,27 @@ func TestAnAcknowledgementAsksOnlyIfTheWayBackIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestAJammedHostThatFallsSilentIsProbedAfterASecond(t *testing.T) {
+	r := newRig(t)
+	c := r.hosts[hostC]
+	receipt := r.packet(mover, peer.ID, "")
+	r.watch(func(_, _ addr.Locator, m *wire.Data) bool {
+		if receipt.Receipt.Bits == 0 {
+			receipt.Receipt.Add(m.Number)
+		}
+		return true
+	})
+	r.say(segmentAt(1000, "first"))
+	r.run(3 * time.Second)
+	receipt.Flags, receipt.Jammed, receipt.Number = wire.FlagBare, true, uint64(r.now.UnixNano())
+	r.inject(hostA, hostC, receipt)
+	r.say(segmentAt(1005, "lost"))
+	before := c.Stats().Repairs
+	if r.run(900 * time.Millisecond); c.Stats().Repairs != before {
+		t.Error("a packet that was probably in the queue was sent again")
+	}
+	if r.run(400 * time.Millisecond); c.Stats().Repairs == before {
+		t.Error("the host has not been probed")
+	}
+}

@@ -39,16 +39,15 @@ func (s *lateHosts) note(now time.Time, p *peer, m *wire.Data) {
 	}
 	reached := now.Add(-m.Waited - delay)
 	// The end of any outage brings a late receipt too, so only the host's own word that it is jammed counts for long.
-	most := maxFirstWait
-	if m.Jammed {
-		most = longestQueue
+	if !m.Jammed {
+		delay = min(delay, maxFirstWait/2)
 	}
-	delay = min(delay, most/2)
 	if s.Len() >= s.sweepAt {
 		s.sweep(now)
 	}
 	if reached.After(s.Get(key).reached) {
-		*s.Add(key) = lateHost{reached: reached, delay: delay, until: now.Add(2 * delay)}
+		// A full link is late too, and drops. So no packet goes without a copy for longer than a stream would wait.
+		*s.Add(key) = lateHost{reached: reached, delay: delay, until: now.Add(min(2*delay, streamBackoff))}
 	}
 }
 

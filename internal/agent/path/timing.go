@@ -39,8 +39,6 @@ const (
 	starvedAbove = 2 * minWait
 	// A packet with no receipt after overdueAfter is late. That is half of the shortest timeout of TCP and of streams.
 	overdueAfter = maxWait / 2
-	// longestQueue is the longest that a jammed host is left to answer.
-	longestQueue = 8 * promise
 	// tcpBackoff is the longest that the kernel's TCP waits before it sends a segment again.
 	tcpBackoff = 2 * time.Minute
 	// A segment that is sent again after renumberAfter gets a new number, since a window is sure to keep only recovery.
