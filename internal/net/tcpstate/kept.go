@@ -26,6 +26,7 @@ type unacked struct {
 	// that a full segment is acknowledged.
 	unmeasured bool
 	measuredBy uint32
+	lookedUp   bool // those two are known
 
 	lastHeader
 }

@@ -57,7 +57,11 @@ func (w *Watch) tend() {
 	}
 	unprobed := w.unprobed(began)
 	w.mu.Unlock()
-	leaveToPath(kernel, stalled)
+	leftToPath := waitingPeers(kernel, stalled)
+	w.mu.Lock()
+	// Each is looked up once all the same, for measure. More would take the CPU that a slow host lacks.
+	maps.DeleteFunc(stalled, func(f flow, u *unacked) bool { return leftToPath[f.peer] && u.lookedUp })
+	w.mu.Unlock()
 	found, waiting := findAll(kernel, w.self, stalled), findAll(kernel, w.self, unprobed)
 
 	w.mu.Lock()
@@ -66,11 +70,13 @@ func (w *Watch) tend() {
 		u := w.kept[s.flow]
 		if u != nil && u == stalled[s.flow] {
 			u.unmeasured, u.measuredBy = s.info.Rtt == 0, u.segments[0].Seq()+netns.MTU
+			u.lookedUp = true
 		}
 		switch {
 		case u != stalled[s.flow] || u.headerSeen.After(began):
 		case !s.exists() || s.queued == 0: // a repeat can leave the device after its acknowledgement has come
 			w.release(s.flow)
+		case leftToPath[s.peer]:
 		case hasUrgent(u.segments...): // under another header, its pointer would mark the wrong byte
 		case len(packets) < tendBatch && s.oversleeps(began.Sub(u.since)):
 			if u.repeats > 0 {
@@ -89,18 +95,16 @@ func (w *Watch) tend() {
 	}
 }
 
-// leaveToPath removes the connections whose packets the agent is still delivering. It repeats those itself, and to look
-// their sockets up would take the CPU that a slow host lacks.
-func leaveToPath(kernel Kernel, stalled map[flow]*unacked) {
+// waitingPeers returns the peers of some connections for which the agent is still delivering packets. It repeats those itself.
+func waitingPeers(kernel Kernel, stalled map[flow]*unacked) map[netip.Addr]bool {
 	if len(stalled) == 0 {
-		return
+		return nil
 	}
 	peers := make([]netip.Addr, 0, len(stalled))
 	for f := range stalled {
 		peers = append(peers, f.peer)
 	}
-	waiting := kernel.Waiting(peers)
-	maps.DeleteFunc(stalled, func(f flow, _ *unacked) bool { return waiting[f.peer] })
+	return kernel.Waiting(peers)
 }
 
 // oversleeps reports whether a socket will not resend soon, although it has waited for longer than its round trip explains.

@@ -218,7 +218,7 @@ func TestWatchLetsGoOfABusyConnectionThatHasRecovered(t *testing.T) {
 // BBR paces a restored socket by its first round trip, and would take seconds over a few packets.
 func TestOutageIsNotARestoredSocketsFirstRoundTrip(t *testing.T) {
 	t.Parallel()
-	for _, fate := range []string{"lost", "late", "reversed"} {
+	for _, fate := range []string{"lost", "late", "reversed", "left to the path"} {
 		client, server := newTasks(t, 1)
 		c, s := connection(client, server)
 		must(0, client.watch.Prepare(t.Context()))
@@ -228,12 +228,21 @@ func TestOutageIsNotARestoredSocketsFirstRoundTrip(t *testing.T) {
 			client.lose()
 		}
 		client.move()
+		client.pathWaits.Store(fate == "left to the path")
 		began, late := time.Now(), client.wire
 		eventually(t, "it has timed out twice", func() bool {
 			client.lose()
 			return info(c).Backoff >= 2
 		})
 		outage := time.Since(began)
+		if client.pathWaits.Load() {
+			client.mu.Lock()
+			resent := len(client.resent)
+			client.mu.Unlock()
+			if resent > 0 {
+				t.Errorf("it resent %d packets that the path still had", resent)
+			}
+		}
 		if client.lose(); fate != "lost" {
 			if client.wire = late; fate == "reversed" {
 				slices.Reverse(late)

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ func must[T any](v T, err error) T {
 
 // A stack is a namespace and its device. It implements Kernel.
 type stack struct {
+	pathWaits atomic.Bool // the agent still has all that the task has sent
+
 	netns.Attachment
 	namespace *os.File
 	tun       int
@@ -42,7 +45,13 @@ const offloadHeader = 10
 
 func (s *stack) Index() int { return s.Identity.Index }
 
-func (*stack) Waiting([]netip.Addr) map[netip.Addr]bool { return nil }
+func (s *stack) Waiting(peers []netip.Addr) map[netip.Addr]bool {
+	waiting := map[netip.Addr]bool{}
+	for _, peer := range peers {
+		waiting[peer] = s.pathWaits.Load()
+	}
+	return waiting
+}
 
 func (*stack) IPv4() *ipv4.Stack { return nil }
 
