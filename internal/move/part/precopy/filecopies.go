@@ -25,7 +25,7 @@ type copyMark struct{ offset, word uint64 }
 
 const wordSize = 8
 
-// scan returns the process's own pages in the areas, and those of them that have not changed since the last scan.
+// scan returns the process's own pages in the areas, and those of them that are still protected.
 func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) {
 	// While it runs, pages that are swapped out wait for the freeze, since the protection of a dropped page looks the same.
 	without, flags := uint64(isZero|isFile|isSwapped), uint64(protect)
@@ -43,10 +43,15 @@ func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) 
 			return nil, nil, err
 		}
 	}
+	return data, clean, nil
+}
+
+// unchanged returns those of the protected pages that have not changed since the last scan.
+func (c *fileCopies) unchanged(t *tracker, protected set, frozen bool) set {
 	if frozen {
-		return data, c.stillMarked(t, clean), nil
+		return c.stillMarked(t, protected)
 	}
-	return data, c.marked(clean), nil
+	return c.marked(protected)
 }
 
 // marked leaves out the pages whose file could not be read, as when their area had just merged, so that the next round
@@ -98,6 +103,27 @@ func findMark(own, files []byte) copyMark {
 
 // stillMarked returns those of a frozen process's pages that have their marks.
 func (c *fileCopies) stillMarked(t *tracker, pages set) (marked set) {
+	const shareSize = 8 * wordsAtOnce * page
+	type share struct{ pages, marked set }
+	var shares []share
+	var room uint64
+	for _, s := range pages {
+		for part := range s.cut(shareSize) {
+			if room < part.Size() {
+				shares, room = append(shares, share{}), shareSize
+			}
+			shares[len(shares)-1].pages.add(part)
+			room -= part.Size()
+		}
+	}
+	inParallel(shares, func(s *share) { s.marked = c.readMarks(t, s.pages) })
+	for _, s := range shares {
+		marked.add(s.marked...)
+	}
+	return marked
+}
+
+func (c *fileCopies) readMarks(t *tracker, pages set) (marked set) {
 	var addresses []uint64
 	for _, s := range pages {
 		for at := s.Start; at < s.End; at += page {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"perch.example/perch/internal/move/priority"
@@ -19,6 +20,8 @@ type Writes struct {
 	copies      fileCopies
 	// long has the long runs of anonymous pages that this round has yet to protect again.
 	long set
+	// frozen says that the last scan was the freeze's, so no page needs a mark.
+	frozen bool
 }
 
 // A Private is an area whose written pages belong to its process.
@@ -89,10 +92,14 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	}
 	w.tracker.runs = runsOf(anonymous)
 	held := w.held.minus(setOf(emptied...))
-	copied, clean, err := w.copies.scan(w.tracker, frozen) // first, since the last scan collects the news of mremap
+	copied, protected, err := w.copies.scan(w.tracker, frozen) // first, since the last scan collects the news of mremap
 	if err != nil {
 		return Changes{}, err
 	}
+	var clean set
+	var marks sync.WaitGroup
+	defer marks.Wait()
+	marks.Go(func() { clean = w.copies.unchanged(w.tracker, protected, frozen) })
 	quiet, err := w.tracker.pagemap.stillProtected(held.within(tracked))
 	if err != nil {
 		return Changes{}, err
@@ -104,6 +111,7 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	if err := w.check(found, frozen); err != nil {
 		return Changes{}, err
 	}
+	marks.Wait()
 	quiet = quiet.minus(found.covered)
 	data := copied.plus(found.data).plus(quiet)
 	clean = clean.plus(found.clean).plus(quiet).minus(found.moved)
@@ -117,7 +125,7 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	if !frozen {
 		w.long = slices.DeleteFunc(set(changes.Send).within(anonymous), func(s Span) bool { return s.Size() < huge })
 	}
-	w.held, w.stale = data, nil
+	w.held, w.stale, w.frozen = data, nil, frozen
 	return changes, nil
 }
 
@@ -176,10 +184,10 @@ func (w *Writes) ProtectAgain(upTo uint64) error {
 func (w *Writes) Read(spans []Span, b []byte) bool {
 	whole := true
 	for _, s := range spans {
-		if w.tracker.read(s, b[:s.Size()]) {
-			w.copies.mark(s, b[:s.Size()])
-		} else {
+		if !w.tracker.read(s, b[:s.Size()]) {
 			w.stale, whole = append(w.stale, s), false
+		} else if !w.frozen {
+			w.copies.mark(s, b[:s.Size()])
 		}
 		b = b[s.Size():]
 	}
