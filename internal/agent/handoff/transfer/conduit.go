@@ -150,11 +150,12 @@ func (s *Sender) Diverted() bool {
 	return s.diverted
 }
 
-// divert chooses the stream's way. Datagrams are quicker for what fits in their window, and tell the target that a stream has begun.
+// divert chooses the stream's way. Only a datagram tells the target that a stream has begun. To wait for its answer is
+// worthwhile only for more than a window.
 func (s *Sender) divert() bool {
 	was, open := s.diverted, s.outlet != nil && s.outlet.IsOpen()
 	heard := s.acked > 0 && s.chunks() > s.next+firstWindow
-	early := s.Early && s.next > 0 && s.chunks() > firstWindow
+	early := s.Early && s.next > 0
 	s.diverted = open && !s.stalled && (was || heard || early)
 	if s.diverted != was {
 		s.stuckSince = time.Time{}
