@@ -3,6 +3,7 @@ package containers
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -157,4 +158,31 @@ func TestAStandbyGetsALargeTmpfs(t *testing.T) {
 		_, _ = s.a.try("ip", "netns", "delete", "web") // which only the first source has
 		s.other(to).awaitEmpty()
 	}
+}
+
+func TestAStandbysSourceIsKeptIfItsTargetDiesAfterTheRelease(t *testing.T) {
+	s := newContainerdSite(t, withStandbys, withKillableMovers)
+	id := s.a.attach()
+	s.a.ctrRun("web", []string{"sh", "-c", "export SECRET=$(cat /proc/sys/kernel/random/uuid); echo $SECRET >/note; exec nc -ll -p 7 -e sh"})
+	show := func() string {
+		sh := s.dial(id, 7)
+		defer func() { _ = sh.conn.Close() }()
+		return sh.ask("$SECRET $(cat /note)")
+	}
+	before := show()
+	s.eventually("the connection's shell has ended", func() bool {
+		return len(strings.Split(strings.TrimSpace(s.a.run("ctr", "task", "ps", "web")), "\n")) == 2
+	})
+	s.b.killAt("agent: resume")
+	result := s.beginMove(id, s.b)
+	s.eventually("the target's agent has died", func() bool { return !s.b.runs(agentWords) })
+	if !slices.Contains(s.b.takeSteps(), "target: launched") {
+		t.Fatal("no standby has been built")
+	}
+	s.b.cutPower()
+	s.perch("host", "off", s.b.name)
+	s.refused(result(), "lost")
+	s.perch("task", "restart", "--from-checkpoint", id.String())
+	s.awaitState(id, client.TaskRunning)
+	s.equal("its memory and its file", show(), before)
 }
