@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // A processRecord is what a process's threads share.
@@ -24,6 +26,7 @@ type processRecord struct {
 	Alarms         alarmRecord
 	Pending        uint64 `kernel:"signal.shared_pending.signal"`
 	OOMScore       uint64 `kernel:"signal.oom_score_adj"`
+	OOMFloor       uint64 `kernel:"signal.oom_score_adj_min"`
 	Membarrier     uint64 `kernel:"mm.membarrier_state|"`
 	ProtectionKeys uint64 `kernel:"mm.context.pkey_allocation_map|"`
 	TableSize      uint64 `kernel:"files.fdt.max_fds"`
@@ -77,7 +80,7 @@ type processState struct {
 	Layout                      memoryLayout
 	Umask, Dumpable, DumpFilter uint64
 	NoHugePages                 bool
-	OOMScore                    int16
+	OOMScore, OOMFloor          int16
 	// Membarrier has the commands that the process has registered with, and ProtectionKeys a bit for each key.
 	Membarrier, ProtectionKeys uint64
 	// OtherMemoryFlags has those of PR_SET_MDWE, and any that a new kernel adds.
@@ -88,7 +91,8 @@ type processState struct {
 func (r *processRecord) state(pid int) (p processState, err error) {
 	p = processState{
 		Fixed: r.Fixed, Layout: r.Layout, Umask: r.Umask, Dumpable: r.Dumpable & dumpableBits, NoHugePages: r.MemoryFlags&noHugePages != 0,
-		OOMScore: int16(r.OOMScore), Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
+		OOMScore: int16(r.OOMScore), OOMFloor: int16(r.OOMFloor),
+		Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
 		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
 		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | passingMemoryFlags),
 	}
@@ -175,8 +179,8 @@ func (k *processKind) receive(t *Standby) error {
 			return err
 		}
 	}
-	if wanted.OOMScore != had.OOMScore {
-		if err := os.WriteFile(procPath(t.pid, "oom_score_adj"), fmt.Append(nil, wanted.OOMScore), 0); err != nil {
+	if wanted.OOMScore != had.OOMScore || wanted.OOMFloor != had.OOMFloor {
+		if err := setOOMScore(t.pid, wanted.OOMScore, wanted.OOMFloor, had.OOMFloor); err != nil {
 			return refuse("it cannot have its OOM score: %v", err)
 		}
 	}
@@ -193,6 +197,30 @@ func (k *processKind) receive(t *Standby) error {
 		t.stub.add(unix.SYS_UMASK, wanted.Umask)
 	}
 	return t.stub.run(t.founder)
+}
+
+// setOOMScore also sets the floor below which the process may not put its score. That is the last score which a writer with
+// CAP_SYS_RESOURCE gave it, so the score itself is written without that capability.
+func setOOMScore(pid int, score, floor, oldFloor int16) error {
+	write := func(value int16) error {
+		return os.WriteFile(procPath(pid, "oom_score_adj"), fmt.Append(nil, value), 0)
+	}
+	if floor != oldFloor {
+		if err := write(floor); err != nil {
+			return err
+		}
+	}
+	return spare.Thread(func() error {
+		header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+		if err := unix.Capget(&header, &sets[0]); err != nil {
+			return os.NewSyscallError("capget", err)
+		}
+		sets[0].Effective &^= 1 << unix.CAP_SYS_RESOURCE
+		if err := unix.Capset(&header, &sets[0]); err != nil {
+			return os.NewSyscallError("capset", err)
+		}
+		return write(score)
+	})
 }
 
 func number(b bool) uint64 {
