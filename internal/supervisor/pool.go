@@ -34,8 +34,6 @@ const (
 	maxMoverAge = time.Minute
 	// takeTimeout is how long a waiting mover has to take a task, before it is thought to hang. It needs a millisecond.
 	takeTimeout = 5 * time.Second
-	// finishTimeout is how long a task waits for a mover that is clearing up after another. To start one takes longer.
-	finishTimeout = 100 * time.Millisecond
 )
 
 // A pool starts movers, and keeps those that wait for a task.
@@ -47,8 +45,6 @@ type pool struct {
 
 	mu   sync.Mutex
 	idle []*moverProcess // the last is the warmest
-	// busy has the movers that will serve another task, unless one waits for them already.
-	busy map[*moverProcess]bool
 }
 
 // A moverProcess is one that this process has started.
@@ -62,8 +58,6 @@ type moverProcess struct {
 	task       mover.Task
 	complaints int // about that task
 	idleSince  time.Time
-	socket     string        // which it removes as it gives its last answer
-	finished   chan struct{} // closed once it is idle, or will take no other task
 }
 
 // assign gives a task to a mover that outlives this process. supervisor is a link to a program's, and otherwise unused.
@@ -76,7 +70,7 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 	defer func() { _ = listener.Close() }()
 	var m *moverProcess
 	if spec.Kind == containerKind {
-		m, supervisor = p.takeWarm(), nil
+		m, supervisor = p.takeIdle(), nil
 	}
 	if m == nil || m.reassign(spec, listener) != nil {
 		if m, err = p.start(spec.Task, supervisor); err != nil {
@@ -86,35 +80,7 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 			return errors.Join(err, m.line.Close())
 		}
 	}
-	p.follow(m, spec)
-	return nil
-}
-
-// takeWarm returns nil if no mover is idle, or soon becomes so. A drain's next check comes as soon as the last has been answered.
-func (p *pool) takeWarm() *moverProcess {
-	if m := p.takeIdle(); m != nil {
-		return m
-	}
-	finished := p.claimFinishing()
-	if finished == nil {
-		return nil
-	}
-	select {
-	case <-finished:
-	case <-time.After(finishTimeout):
-	}
-	return p.takeIdle()
-}
-
-func (p *pool) claimFinishing() (finished <-chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for m := range p.busy {
-		if !exists(m.socket) {
-			delete(p.busy, m)
-			return m.finished
-		}
-	}
+	p.follow(m, spec.Task)
 	return nil
 }
 
@@ -155,31 +121,22 @@ func (m *moverProcess) reassign(spec moverSpec, listener *os.File) (err error) {
 }
 
 // follow keeps a mover that has been given a task for the next, once it says that it has finished.
-func (p *pool) follow(m *moverProcess, spec moverSpec) {
+func (p *pool) follow(m *moverProcess, t mover.Task) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	m.task, m.complaints, m.socket, m.finished = spec.Task.In(nil), 0, spec.Socket, make(chan struct{})
-	if p.busy == nil {
-		p.busy = map[*moverProcess]bool{}
-	}
-	if !spec.Supervised {
-		p.busy[m] = true
-	}
+	m.task, m.complaints = t.In(nil), 0
 	go func() {
-		_, err := unixmsg.Receive(m.line, &none{})
-		p.finish(m, err == nil && time.Since(m.began) <= maxMoverAge)
+		if _, err := unixmsg.Receive(m.line, &none{}); err != nil || time.Since(m.began) > maxMoverAge {
+			_ = m.line.Close()
+			return
+		}
+		p.keep(m)
 	}()
 }
 
-func (p *pool) finish(m *moverProcess, keep bool) {
+func (p *pool) keep(m *moverProcess) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.busy, m)
-	close(m.finished)
-	if !keep {
-		_ = m.line.Close()
-		return
-	}
 	p.idle = append(p.idle, m)
 	m.idleSince = time.Now()
 	time.AfterFunc(idleTimeout, p.dismissIdle)
