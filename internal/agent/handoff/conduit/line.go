@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/agent/handoff/transfer"
+	"perch.example/perch/internal/base/wait"
 )
 
 // After the secret, a source sends pieces and a target sends transfer.Receipts, in big-endian fields. A piece's data follows its head.
@@ -29,6 +30,8 @@ const (
 	lowerEffort, bulkPriority = 1 << 2, 2
 	// maxUnsent keeps a backlog out of the kernel, where no cap or priority reaches it.
 	maxUnsent = transfer.MaxPiece
+	// receiptGap spaces the receipts of a large preface. Two for each piece took a twentieth of both hosts' work for a copy.
+	receiptGap = time.Millisecond
 )
 
 var errUnsound = errors.New("the source sent a malformed piece")
@@ -178,9 +181,17 @@ func (l *line) receive(ctx context.Context, in *transfer.Inlet, enter func(func(
 		return nil
 	}, func(ctx context.Context) error {
 		news.wait(ctx)
-		if r := in.Receipt(); r != told {
-			told = r
-			return binary.Write(l.secure, binary.BigEndian, r)
+		r := in.Receipt()
+		if r == told {
+			return nil
+		}
+		inBulk := !r.State && r.Received >= told.Received+transfer.MaxPiece/2
+		told = r
+		if err := binary.Write(l.secure, binary.BigEndian, r); err != nil {
+			return err
+		}
+		if inBulk {
+			wait.For(ctx, receiptGap)
 		}
 		return nil
 	})
