@@ -160,6 +160,8 @@ func (s *steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
 			return err
 		}
+		preface, done := lendingTo(preface)
+		defer done()
 		return s.pipeline.PrepareCheckpoint(ctx, t, preface)
 	})
 }
