@@ -79,9 +79,6 @@ func (k *pageKind) receive(t *Standby) error {
 		if _, err := io.ReadFull(t.stream, room); err != nil {
 			return err
 		}
-		if writeWritable(t.pid, spans, room) {
-			return nil
-		}
 		for _, s := range spans {
 			if err := writePages(t, room[:s.Size()], s.Start); err != nil {
 				return err
@@ -118,17 +115,6 @@ func makeHugePages(t *Standby, blocks []precopy.Span, upTo uint64) (rest []preco
 	}
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
 	return blocks, t.stub.run(t.pid)
-}
-
-// writeWritable writes a chunk in one call and with one copy, where the file of memory takes a call for each span and two
-// copies. It reports false if the process itself could not write some page.
-func writeWritable(pid int, spans []precopy.Span, data []byte) bool {
-	remote := make([]unix.RemoteIovec, len(spans))
-	for i, s := range spans {
-		remote[i] = unix.RemoteIovec{Base: uintptr(s.Start), Len: int(s.Size())}
-	}
-	n, err := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
-	return err == nil && n == len(data)
 }
 
 // writePages refuses a failure, which comes when this host's copy of a mapped file has just shrunk.
