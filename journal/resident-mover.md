@@ -71,7 +71,10 @@ With both mended, 200 seeds of those scenes abort no move. In 2 of them the lead
 | 43e0a8f8, by CRIU | 3.5 | 3.4 | 5.1 |
 | By standbys, with two copies fewer at each end | 3.2 | 3.6 | 4.9 |
 | Receipts 1 ms apart (0.09 at the target), and `process_vm_writev` (0.06) | 2.9 | 3.1 | 4.4 |
-| Pages are lent to the pipe | LARGE |
+| Pages are lent to the pipe | 2.3 | 2.5 | 3.5 |
+
+**`process_vm_writev` was taken out again** ("Write a standby's pages through its file of memory again"). It marks a process as pinned for good, and that task's next move then fails whenever any thread of the machine is in that call.
+The standby's own tests showed it.
 
 Two processes that do nothing else pass a GiB in parts of 256 KiB for these CPU-seconds:
 
