@@ -118,6 +118,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"oom-score", root},
 		{"mapped-files", root},
 		{"mapped-locks", root},
+		{"late-locks", root},
 		{"divided-area", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},

@@ -4,8 +4,11 @@ package standby
 
 import (
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/kernelstate"
 )
 
 // A pairEnd is an end of a socket pair, by which many event loops hear of signals. The other end is the process's too, or
@@ -91,4 +94,13 @@ func (e *pairEnd) fill(t *Standby, d *descriptor) error {
 		t.stub.add(unix.SYS_SHUTDOWN, uint64(d.FD), e.Shutdown-1) // The call's numbers are one less than the bits.
 	}
 	return nil
+}
+
+// descriptorOf returns the first that has an open file in the frozen source, or noFile.
+func (s *Source) descriptorOf(address uint64) int {
+	all := s.observation.snapshot.Files()
+	if i := slices.IndexFunc(all, func(f kernelstate.File) bool { return f.Address == address }); i >= 0 {
+		return all[i].FD
+	}
+	return noFile
 }

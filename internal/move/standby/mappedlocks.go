@@ -6,31 +6,38 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/linux/kernelstate"
 )
 
 // mappedLockKind carries the locks that mappings keep. An flock or an OFD lock belongs to an open file, and so lasts for as
 // long as that is mapped. The kind follows the descriptors, and maps such a file again.
 type mappedLockKind struct{}
 
-// A mappedLock is an open file that is both mapped and locked.
+// A mappedLock is a mapped open file that is locked, or that has a descriptor and so may be locked later.
 type mappedLock struct {
 	File fileID
-	// FD is a descriptor of the same open file, which has taken the locks. If there is none it is noFile, and Operation is
+	// FD is a descriptor of the same open file, which has taken any locks. If there is none it is noFile, and Operation is
 	// flock's. Every JVM has such a lock on its counters.
 	FD, Operation int
 }
 
 func (mappedLockKind) send(s *Source) error {
 	var all []mappedLock
+	if !s.frozen {
+		return s.put(all)
+	}
+	descriptors := s.mappedDescriptors()
 	seen := map[fileID]bool{}
 	for i := range s.areas {
 		r := &s.areas[i]
-		if r.Locks == 0 || seen[r.File] || !s.frozen {
+		fd := descriptors[r.File.Open]
+		if r.File.Open == 0 || r.Locks == 0 && fd == noFile || seen[r.File] {
 			continue
 		}
 		seen[r.File] = true
+		if fd != noFile {
+			all = append(all, mappedLock{File: r.File, FD: fd})
+			continue
+		}
 		locks, err := s.engine.probe.ThreadAt(0).FileAt(r.File.Open).Locks()
 		if err != nil {
 			return err
@@ -38,11 +45,10 @@ func (mappedLockKind) send(s *Source) error {
 		if locks == nil {
 			continue
 		}
-		l := mappedLock{File: r.File, Operation: unix.LOCK_SH}
-		l.FD = s.descriptorOf(r.File.Open)
-		if l.FD == noFile && (len(locks) > 1 || !locks[0].Whole) {
+		if len(locks) > 1 || !locks[0].Whole {
 			return refuse("only the mapping at %#x keeps a lock on a part of its file", r.Start)
 		}
+		l := mappedLock{File: r.File, FD: noFile, Operation: unix.LOCK_SH}
 		if locks[0].Write {
 			l.Operation = unix.LOCK_EX
 		}
@@ -51,13 +57,18 @@ func (mappedLockKind) send(s *Source) error {
 	return s.put(all)
 }
 
-// descriptorOf returns the first that has an open file in the frozen source, or noFile.
-func (s *Source) descriptorOf(address uint64) int {
-	all := s.observation.snapshot.Files()
-	if i := slices.IndexFunc(all, func(f kernelstate.File) bool { return f.Address == address }); i >= 0 {
-		return all[i].FD
+// mappedDescriptors returns the first descriptor, or noFile, of each open file that the frozen source has mapped.
+func (s *Source) mappedDescriptors() map[uint64]int {
+	first := map[uint64]int{}
+	for i := range s.areas {
+		first[s.areas[i].File.Open] = noFile
 	}
-	return noFile
+	for _, f := range s.observation.snapshot.Files() {
+		if first[f.Address] == noFile {
+			first[f.Address] = f.FD
+		}
+	}
+	return first
 }
 
 func (mappedLockKind) receive(t *Standby) error {

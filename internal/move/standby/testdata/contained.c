@@ -224,6 +224,18 @@ static void mapped_locks(void) {
 	}
 }
 
+// The second question follows a move.
+static void late_locks(void) {
+	int shared = new_file("/mnt/shared", page), private = new_file("/mnt/private", page);
+	char *written = mmap(0, page, RW, MAP_PRIVATE, private, 0);
+	CHECK(written != MAP_FAILED && mmap(0, page, RW, MAP_SHARED, shared, 0) != MAP_FAILED);
+	*written = 42;
+	FOR_EACH_QUESTION {
+		if (count == 2) CHECK(!flock(shared, LOCK_EX) && !close(shared) && !flock(private, LOCK_EX) && !close(private));
+		if (count >= 2) CHECK(is_locked("/mnt/shared") && is_locked("/mnt/private") && *written == 42);
+	}
+}
+
 // At each question it drops some of its pages, up to whole page tables, and writes to others.
 static void dropped_pages(void) {
 	enum { size = 16 << 20 };
@@ -484,6 +496,7 @@ int main(int argc, char **argv) {
 	KIND(oom_score);
 	KIND(mapped_files);
 	KIND(mapped_locks);
+	KIND(late_locks);
 	KIND(dropped_pages);
 	KIND(direct_reads);
 	KIND(divided_area);
