@@ -8,7 +8,7 @@
 
 **A mapping lost the lock of its descriptor.** CRIU opens each mapping's file anew, so closing the descriptor freed an `flock` or an OFD lock that the mapping had kept. The copy now maps the file again through the descriptor, which may be another process's. A private mapping that has been written is refused, since to map it again would drop its pages.
 
-Only an open file that is locked at the move is joined again. To join every one would add a trait to each SQLite server, and release 0.6 refuses traits that it does not know. So a lock that is first taken *after* a move by CRIU, on a file that was mapped before it, still ends with its descriptor. A standby has the same gap.
+Only an open file that is locked at the move is joined again. To join every one would add a trait to each SQLite server, and release 0.6 refuses traits that it does not know. So a lock that is first taken *after* a move by CRIU, on a file that was mapped before it, still ends with its descriptor. A standby had the same gap, but has no older release to heed: its freeze now maps every file again that shares its open file with a descriptor. That copies the written pages of such a private mapping once more, and was not timed.
 
 **A file lost `POSIX_FADV_RANDOM`.** That, `SEQUENTIAL` and `NOREUSE` are carried. They change only speed, so they travel in a field that 0.6 passes over. An overlay keeps them in its lower file, which is not read, so there they are still lost.
 
@@ -85,5 +85,21 @@ POSIX timers, `mlock`, named areas, shared anonymous memory, memfds and deleted 
 
 ## Still wrong
 
-- A signal that reaches the source after its last round is lost, as under CRIU. To carry it would take a message after the commit.
-- If a mover dies while its finished standby holds a robust mutex in a shared file, the kernel marks the target's copy of that mutex as abandoned. A standby that is discarded empties its lists first.
+Each is an [open bug](../docs/known-issues.md), as is the lock that is first taken after a move by CRIU.
+
+**A signal that reaches the source after its last round is lost.** The test sends one signal before that round and one after, and only the first arrives. CRIU has the same window, by reasoning, so a refusal would gain nothing. Neither way out was built:
+
+| Option | Why not |
+|---|---|
+| Look again just before the commit, and abort if a signal has come | It narrows the window, but the source can be signalled until it is killed, which is after the commit. |
+| Read the queues just before the kill, and send them on | It takes a new message after the commit, which the source's crash can lose, and which can arrive after later signals. |
+
+**A robust mutex in a shared file is marked as abandoned.** The kernel walks the robust list of whichever copy ends. A standby that is discarded empties its lists first, but one that is killed cannot. That happens when its mover dies, and when a move aborts after the mover has left it to its cgroup's freezer.
+
+The first guess was that only a standby does this, so that a refusal would cure it. But under CRIU, with one file for both copies, the lock's word became `FUTEX_OWNER_DIED` and the unlock failed, both after an abort and after a move that **succeeded**, where it is the source that ends. A standby's source is killed in the same way. All that ran under one kernel; what a file server makes of it was not tried. Where files are copied, an abort drops the target's, so by reading the mark should not be seen.
+
+| Option | Why it was not built |
+|---|---|
+| Keep the standby's lists empty until the commit | The commit only thaws a cgroup. Nothing is left then to write the lists. |
+| Empty the lists of the copy that ends | It needs a step wherever a copy is ended, and a killed mover still takes none. |
+| Refuse while a thread holds such a mutex, as for an exclusive lock on a shared file | The likely cure. Both engines must walk the lists in the freeze, and know which files the target shares. |

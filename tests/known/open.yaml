@@ -77,6 +77,25 @@ bugs:
       A signal's handler has interrupted `clock_gettime` in a task that has moved before, and the task moves live while that handler runs. That one reading of a monotonic clock can then be off by the difference of the hosts' uptimes.
     tests:
       - {package: tests/memory, name: TestNoThreadMovesInAHandlerThatHasInterruptedTheVDSO}
+  - name: move-loses-a-late-signal
+    kind: wrong answer
+    text: >-
+      A signal that is sent to a task's process id late in a freeze, as by `kill` or plain runc, is lost. Send it through containerd or Podman, which wait for the move's end.
+    tests:
+      - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
+  - name: move-abandons-a-robust-mutex
+    kind: wrong answer
+    text: >-
+      If a task is frozen while it holds a robust mutex in a file on shared storage, the copy that ends marks that mutex as abandoned, even if the move aborts. The task cannot unlock it, and another thread or process can take it. Keep such files on a local disk, or move the task cold.
+    tests:
+      - {package: tests/memory, name: TestARobustMutexInASharedFileStaysHeld}
+      - {package: internal/move/standby, name: TestAStandbyThatIsKilledLeavesASharedFileAsItWas}
+  - name: criu-parts-a-mapping-from-its-descriptor
+    kind: wrong answer
+    text: >-
+      After a move by CRIU, an `flock` or an OFD lock that is first taken on a file that was already mapped ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
+    tests:
+      - {package: tests/memory, name: TestAMappingKeepsALockThatIsTakenAfterTheMove}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

@@ -270,6 +270,25 @@ static int range_outlasts_close(void) { return lock_outlasts_close(MAP_SHARED, 0
 
 static int private_flock(void) { return lock_outlasts_close(MAP_PRIVATE, 1); }
 
+static int late_flock(void) {
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR);
+	if (mmap(0, 4096, RW, MAP_SHARED, fd, 0) == MAP_FAILED) abort();
+	await_move();
+	if (flock(fd, LOCK_EX) || close(fd)) abort();
+	return flock(other, LOCK_SH | LOCK_NB);
+}
+
+static int robust_mutex(void) {
+	int fd = open("/run/mutex", O_RDWR | O_CREAT, 0600); // Both copies share it.
+	if (ftruncate(fd, 4096)) abort();
+	pthread_mutex_t *mutex = mmap(0, 4096, RW, MAP_SHARED, fd, 0);
+	pthread_mutexattr_t kind;
+	if (pthread_mutexattr_init(&kind) || pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST)) abort();
+	if (pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) || pthread_mutex_init(mutex, &kind) || pthread_mutex_lock(mutex)) abort();
+	await_move();
+	return !pthread_mutex_unlock(mutex);
+}
+
 static int childs_mapping_keeps_flock(void) {
 	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR), ready[2];
 	if (flock(fd, LOCK_EX) || pipe(ready)) abort();
@@ -946,6 +965,8 @@ int main(int count, char **words) {
 	HABIT(flock_outlasts_close);
 	HABIT(range_outlasts_close);
 	HABIT(private_flock);
+	HABIT(late_flock);
+	HABIT(robust_mutex);
 	HABIT(childs_mapping_keeps_flock);
 	HABIT(written_private_flock);
 	HABIT(random_reads);

@@ -428,6 +428,12 @@ static void own_directory(void) {
 	FOR_EACH_QUESTION CHECK(!access("../directory", F_OK));
 }
 
+static void blocked_signals(void) {
+	sigset_t all;
+	CHECK(!sigfillset(&all) && !sigprocmask(SIG_BLOCK, &all, 0));
+	FOR_EACH_QUESTION {}
+}
+
 static void robust_mutex(void) {
 	pthread_mutex_t *mutex = mmap(0, page, RW, MAP_SHARED, new_file("/mnt/mutex", page), 0);
 	pthread_mutexattr_t kind;
@@ -511,6 +517,7 @@ int main(int argc, char **argv) {
 	KIND(socket_pairs);
 	KIND(kernels_files);
 	KIND(advised_file);
+	KIND(blocked_signals);
 	KIND(robust_mutex);
 	KIND(huge_pages);
 	if (!strcmp(argv[1], "busy_heap")) busy_heap(atol(argv[2]));
