@@ -230,6 +230,7 @@ static void late_locks(void) {
 	char *written = mmap(0, page, RW, MAP_PRIVATE, private, 0);
 	CHECK(written != MAP_FAILED && mmap(0, page, RW, MAP_SHARED, shared, 0) != MAP_FAILED);
 	*written = 42;
+	CHECK(!fcntl(shared, F_SETLK, &(struct flock){F_RDLCK, SEEK_SET, 128, 1})); // SQLite has such a lock on its mapped index.
 	FOR_EACH_QUESTION {
 		if (count == 2) CHECK(!flock(shared, LOCK_EX) && !close(shared) && !flock(private, LOCK_EX) && !close(private));
 		if (count >= 2) CHECK(is_locked("/mnt/shared") && is_locked("/mnt/private") && *written == 42);
