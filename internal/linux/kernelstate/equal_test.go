@@ -200,6 +200,16 @@ func TestAnEarlierSnapshotShowsWhichFilesHaveChanged(t *testing.T) {
 	}
 }
 
+// Node asks for a protection key, whether or not the processor has them.
+func TestAKeyThatWasRefusedOrFreedMakesNoDifference(t *testing.T) {
+	s := startPython(t, t.TempDir())
+	before := s.snapshot()
+	s.run(`key = libc.syscall(330, 0, 1); key > 0 and call(331, key)`)
+	if found := slices.DeleteFunc(Compare(before, s.snapshot(), Running), isChangeOfAreas); len(found) > 0 {
+		t.Error("it differs from itself:", listing(found))
+	}
+}
+
 func TestNoProcessEqualsNothing(t *testing.T) {
 	r := reader(t)
 	ended := exec.Command("true")

@@ -6,6 +6,8 @@ var mmTable = table{
 		exceptBits("flags", passingMemoryFlags, "Those bits note what the kernel has done with this memory. Dumpability is compared by itself."),
 		followed("exe_file", "mapped file", "It is what /proc/self/exe leads to."),
 		exceptBits("context.flags", always(1<<2), "MM_CONTEXT_LOCK_LAM notes that there has been a second thread. It only keeps addresses from being tagged."),
+		derived("context.pkey_allocation_map", "context.pkey_allocation_map",
+			"On a processor without protection keys, a call that asks for one fails, and yet leaves a bit here.", protectionKeys),
 		compared("context.vdso", "It is an address in the process's own memory."),
 		derived("vdso", "context.vdso_image", "The process holds addresses of the vDSO's functions, so its code must be the same.", vdsoDigest),
 		refused("pinned_vm", "some of its pages are pinned for a device"),
@@ -39,6 +41,13 @@ func passingMemoryFlags(r release) uint64 {
 		mask |= 1 << 23
 	}
 	return mask
+}
+
+// protectionKeys tells such a processor by execute_only_pkey, which on any other is never zero.
+func protectionKeys(s scope) link {
+	keys, _ := s.optional("context.pkey_allocation_map") // They take CONFIG_X86_INTEL_MEMORY_PROTECTION_KEYS.
+	ofCode, _ := s.optional("context.execute_only_pkey")
+	return link{number: func(_ *walker, o object) uint64 { return min(ofCode.in(o.raw), 1) * keys.in(o.raw) }}
 }
 
 func vdsoDigest(s scope) link {
