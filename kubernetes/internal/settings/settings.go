@@ -28,7 +28,8 @@ type Settings struct {
 	Default api.Policy
 	// RuntimeClass calls perch-runc, as [api.RuntimeClass] always does. Empty means that the default runtime does.
 	RuntimeClass string
-	// Parallel is how many pods may leave one node at once. Their twins all start together.
+	// Parallel bounds the moves that one node's agent is given at once. The agent decides when each is copied and frozen.
+	// Their twins all start together.
 	Parallel int
 	// ScheduleTimeout is how long a twin may wait for a node, and StartTimeout until it is ready.
 	ScheduleTimeout, StartTimeout time.Duration
@@ -38,7 +39,7 @@ type Settings struct {
 
 // Defaults returns the settings of a cluster that has no ConfigMap.
 func Defaults() Settings {
-	return Settings{Default: api.Always, RuntimeClass: api.RuntimeClass, Parallel: 2, ScheduleTimeout: 30 * time.Second, StartTimeout: 10 * time.Minute}
+	return Settings{Default: api.Always, RuntimeClass: api.RuntimeClass, Parallel: 64, ScheduleTimeout: 30 * time.Second, StartTimeout: 10 * time.Minute}
 }
 
 const outsideKey = "outside"
