@@ -26,16 +26,25 @@ type round struct {
 	bytes uint64
 	took  time.Duration
 	early bool
+	// throttle is the percentage of that time for which the task was held back.
+	throttle int
+}
+
+// timeFor returns how long some bytes would take at the round's rate.
+func (r round) timeFor(bytes uint64) time.Duration {
+	return time.Duration(float64(r.took) * float64(bytes) / float64(max(r.bytes, 1)))
 }
 
 // A pace decides what follows each of a copier's rounds.
 type pace struct {
 	largest      round
+	latest       round // of those with over manyBytes
 	last, total  uint64
 	stuck, level int
 	ready        bool
 	early, idle  time.Duration // spent in early rounds, and since it was ready
 	rest         time.Duration // the last
+	held         time.Duration // for which throttles have kept the task from running
 }
 
 type plan struct {
@@ -43,8 +52,12 @@ type plan struct {
 	rest  time.Duration
 }
 
+// onLink goes by the better of two rates. The first copy shares the link with others, and a late round is mostly its scan.
 func (p *pace) onLink(bytes uint64) time.Duration {
-	return time.Duration(float64(p.largest.took) * float64(bytes) / float64(max(p.largest.bytes, 1)))
+	if p.latest.bytes == 0 {
+		return p.largest.timeFor(bytes)
+	}
+	return min(p.largest.timeFor(bytes), p.latest.timeFor(bytes))
 }
 
 func (p *pace) shrinks(bytes uint64) bool { return p.total == 0 || bytes <= p.last*2/3 }
@@ -64,6 +77,10 @@ func (p *pace) after(r round) (next plan) {
 	if r.bytes > p.largest.bytes {
 		p.largest = r
 	}
+	if r.bytes > manyBytes {
+		p.latest = r
+	}
+	p.held += r.took * time.Duration(r.throttle) / 100
 	if !p.shrinks(r.bytes) {
 		p.stuck++
 	}

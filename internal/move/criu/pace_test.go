@@ -55,3 +55,12 @@ func TestAQuietTaskThatWaitsRestsLongerUntilItWritesMore(t *testing.T) {
 		t.Errorf("it rested for %d ms", rests)
 	}
 }
+
+func TestATaskIsNotThrottledForTheSlownessOfItsFirstCopy(t *testing.T) {
+	var p pace
+	p.after(round{bytes: 9 << 30, took: 70 * time.Second})
+	p.after(round{bytes: 10 << 20, took: 20 * time.Millisecond})
+	if percent := p.throttle(10 << 20); percent != 0 {
+		t.Errorf("it is throttled by %d%% to shorten a round of 20 ms", percent)
+	}
+}

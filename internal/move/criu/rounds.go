@@ -96,7 +96,7 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 			return err
 		}
 		mover.Progress(ctx)
-		next := p.after(round{sent - before, time.Since(began), early})
+		next := p.after(round{sent - before, time.Since(began), early, int(percent.Load())})
 		if sent > before {
 			stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, throttled by %d%%, then %+v", c.stream, (sent-before)>>10, time.Since(began), percent.Load(), next))
 		}
@@ -106,6 +106,10 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		rested := time.Now()
 		wait.For(end, next.rest)
 		stale = next.rest > staleRest && time.Since(rested) > staleRest
+	}
+	if p.held > 0 {
+		const text = "it writes almost as fast as its link, so it was throttled by up to %d%%, and lost %v of running time"
+		mover.Warn(ctx, fmt.Sprintf(text, throttles[p.level], p.held.Round(time.Millisecond)))
 	}
 	return context.Cause(ctx)
 }
