@@ -62,3 +62,59 @@ The last is within 1.15 times what each group stalls alone, and no slower. More 
 - **Threads are not counted.** Each mover and each frozen container has the same weight however many threads it has, and a source freezes one standby at a time.
 - **A hard writer takes the next turn,** since its rounds cost the link while it waits. **The largest start first,** at the store and at the source. Neither was measured by itself.
 - **Wrong guess:** that a full link dropped the tasks' packets. The sources' queues dropped none, and neither did their agents' sockets.
+
+### With the standby
+
+`full-host`, with 8 cores for the source. The eight Node containers went by CRIU after two aborted tries each, for a bug that has since been fixed. They are left out of the stalls, and lengthen the drains.
+
+| | JVM | redis | memcached | Copy | Drain, s | Stolen |
+|---|---|---|---|---|---|---|
+| One preparation at a time | 41 | 28 | 28 | 7 | 36.1 | 0.0 |
+| **More while half the cores are idle** | **64** | **27** | **35** | **10** | **13.9** | 0.1 |
+| More while a quarter are | 127 | 55 | 47 | 27 | 12.9 | 0.7 |
+| Half, with 8 busy loops on the source | 359 | 84 | 63 | 50 | 28.7 | 0.0 |
+
+With loops the drain takes twice as long, as it should, but the stalls are far over 1.25 times the idle host's. No freeze then took over 181 ms, and the p99 delay *before* the drain was 186 ms: a running task waits behind its busy neighbours, and Perch does not weigh tasks against each other.
+
+## Why writes wait during a copy
+
+This is not fixed. `container-rack`, with all hosts on the same 32 threads:
+
+| Engine; freezes; preparations | Worst group | JVM | redis | Copy | Drain, s | Copies | Stolen |
+|---|---|---|---|---|---|---|---|
+| CRIU; 2; the limiter's‡ | 6,898 | 6,827 | 6,498 | 2,618 | 131 | 1.38 | 3.4 |
+| CRIU; 4; 2 to 8 while a quarter are idle‡ | 1,797 | 1,797 | 1,619 | 1,116 | 96 | 1.17 | 3.3 |
+| CRIU; 1; 2 | 1,512 | 1,306 | 541 | 325 | 59 | 1.12 | 0.2 |
+| CRIU; 2; 2, and no throttle | 1,370 | 1,370 | 638 | 601 | 54 | 1.13 | 0.0 |
+| The standby refused for all; 2; as chosen‡ | 2,051 | 1,362 | 907 | 212 | 86 | 1.25 | 0.8 |
+| The standby for 86 of 100; as chosen | 988 | 443 | 203 | 279 | 63 | 1.32 | 0.3 |
+
+‡ Each was its machine's first run, and all such runs were slow, probably because the hypervisor had yet to supply the memory. The first two lost a tenth of their CPU, and say nothing of speed. For the last row, the memory was touched beforehand.
+
+Most slow writes are one container's: the redis of 4.6 GiB that takes 20,000 a second. It was moved alone too, on an idle machine.
+
+| That redis | Alone | In the drain |
+|---|---|---|
+| Its first copy | 540 MiB/s | 180 MiB/s |
+| Writes that waited over 50 ms in its copy | 7,000 | 298,000 |
+| Its freeze; its stall | 87; 710 | 227; 988 |
+
+- **It dirties pages about as fast as one stream sends them,** so its rounds stop shrinking at 170 MiB, and the throttle rises to 90%.
+- **A throttle does not slow a server's clients.** At 50 and 75% its rounds hardly shrank, since it caught up between holds. At 90% they shrank, because a backlog grew. That backlog is most of its stall.
+- **Wrong guess:** that the throttle was the whole cause. With none, 402,000 of its writes were slow, and the stall was 1,335 ms.
+- **The agents take the machine.** In the drain seven threads of agents were at 100%, and 18% of the machine was idle, on threads that share cores. Containers that were not moving waited too. The agents carry every copy's cipher at their own top priority, beside the packets, where no weight reaches it.
+
+A move there costs 2.9 CPU-seconds at its source and 3.9 at its target, for 0.4 GiB on average. So the cure is a cheaper and faster stream, outside the agent. At the link's rate this redis would need no throttle.
+
+One small change was kept. The throttle judged rounds by the rate of the first copy, which shares the link, and so held the redis of 9 GiB by 90% to shorten rounds of 30 ms. It now takes the better of that rate and the latest.
+That gained nothing that could be seen: the same redis was still throttled, from rounds of 47 MiB and 156 ms. The source's agent now logs the running time that a throttled task has lost.
+
+## Kubernetes
+
+The agent's cgroup has the weight that it has under systemd. `parallel` was 2, and is now only an upper bound of 64, so the agent's admission decides. Neither was timed.
+
+## Not done
+
+- A target does not bound its small arrivals. On separate machines, one of 4 cores that two sources fed had a run queue of 30 to 49.
+- One large copy at a time, against two.
+- The weights under version 2. The test machines have the `cpu` controller only under version 1.
