@@ -210,6 +210,21 @@ func TestAKeyThatWasRefusedOrFreedMakesNoDifference(t *testing.T) {
 	}
 }
 
+// CRIU makes a task's sockets before it takes the task's groups and its bound on capabilities.
+func TestACopyNeedNotHaveTheGroupsOfASocketThatCRIUMade(t *testing.T) {
+	const sockets, credentials = `pair = socketpair()`, `prctl(24, 13); os.setgroups([5])`
+	directory := t.TempDir()
+	restored, own := startPython(t, directory), startPython(t, directory)
+	restored.run(sockets + "; " + credentials)
+	own.run(credentials + "; " + sockets)
+	if found := slices.DeleteFunc(Compare(restored.snapshot(), own.snapshot(), Frozen), isChangeOfAreas); len(found) > 0 {
+		t.Error("the copy differs:", listing(found))
+	}
+	if len(slices.DeleteFunc(Compare(own.snapshot(), restored.snapshot(), Frozen), isChangeOfAreas)) == 0 {
+		t.Error("a copy may have CRIU's credentials in place of the task's")
+	}
+}
+
 func TestNoProcessEqualsNothing(t *testing.T) {
 	r := reader(t)
 	ended := exec.Command("true")

@@ -77,14 +77,23 @@ func closeOnExec(scope) link {
 	}}
 }
 
-// opener leads to the credentials of a file's opener, where any call looks at them. It leaves out an opener with a wider
-// bound on its capabilities than the process has. That was CRIU, whose credentials the file should never have had.
+// strangerTest returns what tells credentials with a wider bound on their capabilities than the process has. Those were
+// CRIU's, which the object should never have had, so they are not compared.
+func strangerTest(s scope) func(w *walker, cred uint64) bool {
+	own, bound := s.of("task_struct").member("cred"), s.of("cred").member("cap_bset")
+	return func(w *walker, cred uint64) bool {
+		process := own.in(w.leader.raw)
+		return cred != process && w.value(cred, bound)&^w.value(process, bound) != 0
+	}
+}
+
+// opener leads to the credentials of a file's opener, where any call looks at them.
 func opener(s scope) link {
-	pointer, own, bound := s.member("f_cred"), s.of("task_struct").member("cred"), s.of("cred").member("cap_bset")
+	pointer, isStranger := s.member("f_cred"), strangerTest(s)
 	typer, whole, ids := newFileTyper(s), s.layout(credTable.name), s.layout(ownerCredTable.name)
 	return link{optional: true, children: func(w *walker, o object) {
-		cred, process := pointer.in(o.raw), own.in(w.leader.raw)
-		if cred != process && w.value(cred, bound)&^w.value(process, bound) != 0 {
+		cred := pointer.in(o.raw)
+		if isStranger(w, cred) {
 			return
 		}
 		switch _, magic := typer.of(w, o); {

@@ -13,7 +13,8 @@ var sockTable = table{
 		exceptBits("sk_userlocks", always(4|8|16), "Those bits say whether bind chose the address and port, which are compared."),
 		derived("filter", "sk_filter", "A filter is compared by the instructions that it was given.", socketFilter),
 		derived("sk_reuseport_cb", "sk_reuseport_cb", "It is the group that shares the port. CRIU leaves one that is never used.", portGroup),
-		followed("sk_peer_cred", "owner's cred", "It is what SO_PEERCRED returns."),
+		derived("sk_peer_cred", "sk_peer_cred", "It is what SO_PEERCRED and SO_PEERGROUPS return.", peerCredentials),
+		derived("peer_ids", "", "SO_PEERCRED shows them, so they are compared whoever made the socket.", peerIDs),
 		derived("peer_pid", "sk_peer_pid", "The process knows its peer by number.", pidAt("sk_peer_pid", 0)),
 		ignored("__sk_common.skc_addrpair __sk_common.skc_portpair __sk_common.skc_listener __sk_common.skc_tw_dr __sk_common.skc_rcv_wnd "+
 			"__sk_common.skc_tw_rcv_nxt __sk_common.skc_window_clamp __sk_common.skc_tw_snd_nxt sk_scm_recv_flags",
@@ -48,6 +49,24 @@ var reuseportTable = table{
 		ignored("reuseport_id", "It is the host's name for the group."),
 		ignored("synq_overflow_ts", statistics),
 	},
+}
+
+func peerCredentials(s scope) link {
+	pointer, isStranger, ids := s.member("sk_peer_cred"), strangerTest(s), s.layout(ownerCredTable.name)
+	return link{optional: true, children: func(w *walker, o object) {
+		if cred := pointer.in(o.raw); !isStranger(w, cred) {
+			w.child(ids, cred)
+		}
+	}}
+}
+
+// peerIDs is zero only for a socket without a peer's credentials.
+func peerIDs(s scope) link {
+	pointer, user, group := s.member("sk_peer_cred"), s.of("cred").member("euid"), s.of("cred").member("egid")
+	return link{number: func(w *walker, o object) uint64 {
+		cred := pointer.in(o.raw)
+		return min(cred, 1) + w.value(cred, user)<<32 + w.value(cred, group)
+	}}
 }
 
 // portGroup leads nowhere for a socket without SO_REUSEPORT, since every lookup tests that first.

@@ -65,7 +65,7 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 	caller := t.pid
 	for i := range all {
 		d := &all[i]
-		if next := t.threadLike(d.Opener); next != caller {
+		if next := t.openerOf(d); next != caller {
 			if err := t.stub.run(caller); err != nil {
 				return err
 			}
@@ -78,6 +78,19 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 		closeLackingStreams(t.stub, all)
 	}
 	return t.stub.run(caller)
+}
+
+// openerOf returns the thread that should open a descriptor. A TCP socket that CRIU made under the task's own ids gets the
+// task's credentials, so that its next move need not tell the founder's groups from the first thread's.
+func (t *Standby) openerOf(d *descriptor) int {
+	was, own := d.Opener, t.credentials.opener()
+	switch d.File.(type) {
+	case *tcpPort, *connection:
+		if was.User == own.User && was.Group == own.Group && was.Bounding&^own.Bounding != 0 {
+			return t.pid
+		}
+	}
+	return t.threadLike(was)
 }
 
 // fillFiles leaves connections to the last, since another socket might not bind a port that one of them has.
