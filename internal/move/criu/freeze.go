@@ -115,6 +115,9 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 		if err := completeAlarms(*tree, images); err != nil {
 			return err
 		}
+		if err := finishConnects(*tree, images); err != nil {
+			return err
+		}
 		if err := f.memory[i].correct(images); err != nil {
 			return err
 		}
