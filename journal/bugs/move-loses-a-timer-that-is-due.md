@@ -8,6 +8,6 @@
 
 **Fix.** The source is still stopped after the dump, so its queues are read again, by BPF. A timer whose signal waits there, and is not in the images, is made due at once (`alarms_missed.go`).
 Copying the queues into the images was the other way. A timer that fired after CRIU had read it would then fire twice. The signal's number alone would not do either, since glibc's timers all share one.
-A periodic timer that is treated so keeps its tick, and its phase slips by up to the dump's length. That case has no test.
+A periodic timer that is treated so keeps its tick, and its phase slips by up to the dump's length. That case has no test. By a second reader, the alarm is still lost if a POSIX timer that also sends `SIGALRM` fires in the same gap.
 
 **Test.** `move-loses-a-timer-that-is-due`.

@@ -21,7 +21,8 @@ var askTheOpener = []string{
 // checkGainsNoRights fails if a process that is no administrator has such a file open.
 func checkGainsNoRights(tree Tree) error {
 	return eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasPrefix(d.name, "/") || !slices.Contains(askTheOpener, filepath.Base(d.name)) {
+		isSection := filepath.Base(filepath.Dir(d.name)) == "sections" // of a module
+		if !strings.HasPrefix(d.name, "/") || !isSection && !slices.Contains(askTheOpener, filepath.Base(d.name)) {
 			return nil
 		}
 		var system unix.Statfs_t
@@ -36,8 +37,9 @@ func checkGainsNoRights(tree Tree) error {
 		if err != nil {
 			return err
 		}
+		const administers = 1<<unix.CAP_SYS_ADMIN | 1<<unix.CAP_SYSLOG
 		s, err := process.NewStatus()
-		if err != nil || s.CapPrm&(1<<unix.CAP_SYS_ADMIN) != 0 {
+		if err != nil || s.CapPrm&administers == administers {
 			return err
 		}
 		return fmt.Errorf("%s would have an administrator's rights after a move", d.name)
