@@ -1,6 +1,6 @@
 # A standby on the target
 
-**State: the first engine for containers of one process. `PERCH_ENGINE=criu` turns it off.** "How it is wired in" has that design and its figures. It has run on one machine, with Linux 7.3.
+**State: the first engine for containers of one process. `PERCH_ENGINE=criu` turns it off.** "How it is wired in" has that design and its figures. [separate-machines.md](separate-machines.md) has its drains between machines.
 
 ## The problem
 
@@ -103,7 +103,7 @@ The code is `internal/move/criu/{engine,standby_*,surroundings,outskirts}.go`. T
 | A large tmpfs | It arrives with the files, and takes the place of runc's empty one before the exec. | A bind mount in the configuration. runc would remember it, and mislead a later dump. |
 | Routes, network settings, limits, strangers in the namespace | Read at the task's turn, beside the last rounds, unless it has `CAP_NET_ADMIN` or a firewall. Stopping a task does not stop its operator, so the freeze was never exact for these. They are read again if the freeze comes over 100 ms later. | In the freeze, where they took 4 ms at the source and 1.6 at the target. |
 | A signal in the freeze, with either engine | `perch-runc kill` waits from just before the freeze until the move has ended. It then sends the signal, or fails because the container has left. Before that, 9 of 250 were lost in 6 moves. | Forwarding it to the target. The runtime that sent it no longer has that container, so its `stop` would end one elsewhere. |
-| The last round's way | Its first MiB leaves as it is written. It takes an open conduit without waiting for the target's first answer, and the target keeps one piece that overtakes the first datagram. | Waiting for that answer, which is a round trip for every state of over one window. Release 0.6 needs it. |
+| The last round's way | Its first MiB leaves as it is written. All but its first datagram takes an open conduit, without waiting for the target's first answer, and the target keeps one piece that overtakes the first datagram. | Waiting for that answer, which is a round trip for every state of over one window. Release 0.6 needs it. |
 | A server's sockets, in the files' round and the search for SQLite | One BPF iterator lists the other descriptors. | `readlink` on each, which took 45 and 20 ms of the freeze for 10,000 connections. |
 
 A client's longest wait in ms, for redis under containerd through the real agents: `BenchmarkStall`, on four cores of a machine whose other cores were busy. Each row is one run, and adds to the one above.
@@ -113,18 +113,53 @@ A client's longest wait in ms, for redis under containerd through the real agent
 | First wiring, without the witness (5 moves) | 23.6 | 26.4 |
 | Routes, settings, limits and strangers out of the freeze; unchanged surroundings not sent; a faster scan of pages (9 moves) | 11.3 | 16.5 |
 | The witness (15 moves) | 11.3 | 21.2 |
+| Resident movers, weights, the early conduit, no walk of sockets, and other work on the engine (9 moves) | 9.4 | 10.2 |
+
+The last state, measured in the same way. CRIU's runs came a few minutes after the standby's, and not in turn with them.
+
+| Task | Moves in a run | Median | Worst | By CRIU, median |
+|---|---|---|---|---|
+| redis, two runs | 9 | 9.5, 8.3 | 23.4, 14.1 | 56.5 |
+| redis with a quota | 9 | 9.6 | 12.8 | |
+| redis under Podman | 9 | 14.9 | 20.2 | |
+| redis, 1,000 connections | 5 | 12.6 | 15.2 | |
+| redis, 10,000 connections | 5 | 55.1 | 61.2 | |
+| JVM, 200 threads, two runs | 9 | 19.2, 17.9 | 22.4, 21.1 | 249.5 |
+
+So the medians under containerd meet the targets of 10 ms for redis and 20 for the JVM, and the worst moves do not. One noisier run of redis had a median of 10.4 and a worst of 41.8.
+
+The last two changes were run in turn with the code before them, twice. Reading a JVM's marks beside the scan took its medians from 19.4 and 20.7 to 19.2 and 17.9, which is within the noise. Sending one datagram in place of 64 gained redis nothing on one machine (8.3 and 8.2 before). It is for a real link, where under 512 KiB had taken 7 to 13 ms to arrive, with a round trip of 3.
+
+Where the time goes, in ms. The first two columns are the medians of a run on one machine, and the third is one move of the rack's JVM between machines, in a drain.
+
+| Step | redis | JVM | JVM, between machines |
+|---|---|---|---|
+| The agent's freeze, until the mover begins to stop the task | 0.7 | 0.8 | 2.2 |
+| The stop | 0.5 | 2.7 | 15.7 |
+| The last round, at the source | 3.3 | 9.2 | 21.9 |
+| Until the target has it all | 0.7 | 1.5 | 8.7 |
+| The target's rest of the round, and the witness | 1.5 | 2.8 | 2.9 |
+| The freezer, and "restored" | 0.9 | 1.4 | 1.8 |
+| The release's round trip | 0.3 | 0.3 | 3.1 |
+| The thaw | 0.9 | 1.5 | 3.3 |
+| All | 8.8 | 20.2 | 59.6 |
+
+**What it was tested with before it became the default.** A mover was killed at each of 36 steps under containerd, and 37 under runc. Podman's 36 held later, in one run by hand, which CI does not repeat. The 53 scripts of containers held, and about half of their freezes were a standby's. So did the drain of a Kubernetes node, in which standbys carried two pods of five; the others had a child, an unusual socket or an unusual area. [independent-tests.md](independent-tests.md) has the faults of agents. The source's copy has been resumed as a last checkpoint. **The target's has not.** In CI the steps with a recent runc use CRIU, so both engines meet the scripts.
 
 What went wrong:
 
 - The carrier of files took the standby for another container that uses the task's volumes, and refused every move that had one.
 - One move in five of a drain was refused because its source seemed to lack an IPC namespace. An older helper locked whichever thread it was on, and now and then left the mover's first thread in the container's.
 - A task that CRIU had moved was refused for its scheduler's slice, and then for lacking a session keyring. Then it was refused for the keep-alive times that CRIU sets. All are carried now.
+- `runc init` left its own `SIGURG` pending across the exec, which refused 22 of 90 tries of a Go server. With that dropped, 58 of 58 committed. No test in CI guards this.
+- A wrong guess: rounds of 9 MiB in a drain's time line were taken for a JVM's mapped archive, sent again and again. They were smaller tasks' first rounds.
 
 **A program of `perch run` still goes by CRIU.** Its standby would be the supervisor's child, with its source's id, and it has no cgroup whose freezer could hold either copy. So it needs a new call of the supervisor, which running ones lack, and the brake in the freezer's place. The interfaces are `standbyHost`, `standbySource` and `standbyTarget`.
 
 ## Speed, in order
 
-1. Restore idle connections and their watches ahead, and send only those whose record has changed. The records already hold what that needs.
-2. Read watches by BPF, from each file. `kcmp` walks the set for each watch.
-3. Stop threads on several tracers, the idle ones first, and send idle threads' registers ahead.
-4. Copy scattered pages with one call, and on several threads.
+1. The stop, and the scan of pages, on a busy source. They are most of a JVM's freeze between machines. See [standby-threads.md](standby-threads.md).
+2. The files' last round. It lists the task's mappings through `/proc`, as the search for SQLite does, though the engine already has them.
+3. A hard writer is not throttled between its last running round and its stop, which is at least a round trip.
+4. Podman's 6 ms more than containerd's have not been traced.
+5. Containers of several processes, and programs of `perch run`.
