@@ -18,6 +18,9 @@ const (
 	turnReads, turnBytes = 64, 96 << 10
 	// A read of TCP counts for so many. Its connection waits for an answer, which the next host can then begin on.
 	tcpWeight = 8
+	// Once a device has not been emptied for longBehind, answers must leave as fast as questions come, or a backlog moves from
+	// the socket into the device. Such long turns all the time would cost busy services up to a third of their rate.
+	longBehind = 20 * time.Millisecond
 	// A packet for a task draws so many from it: an acknowledgement and a reply.
 	answersEach = 2
 	// These bound a device's ICMP errors.
@@ -105,12 +108,18 @@ func (d *device) turn(now time.Time) (bytes int, more bool) {
 		return d.sendBacklog(now), !d.rest.Pending()
 	}
 	most := turnReads
-	if d.behind { // answers must leave as fast as questions come, or a backlog moves from the socket into the device
+	if !d.behindSince.IsZero() && now.Sub(d.behindSince) >= longBehind {
 		most += answersEach * tcpWeight * d.given
 	}
 	d.given = 0
-	bytes, d.behind = d.readSome(now, most)
-	return bytes, d.behind
+	bytes, more = d.readSome(now, most)
+	switch {
+	case !more:
+		d.behindSince = time.Time{}
+	case d.behindSince.IsZero():
+		d.behindSince = now
+	}
+	return bytes, more
 }
 
 // readSome forwards the task's packets, for so many reads at most.
