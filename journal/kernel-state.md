@@ -58,8 +58,12 @@ This is what the comparison found, once it was on.
 | The namespaces that a container shares with its parent | Not compared for a container, since the runtime's helpers come and go. A program's still are, but for its clocks. |
 | The runtime's streams | Only their flags, owner, locks and duplicates are compared. |
 | `f_cred` | Only a socket's ids, and all of it for files of `/proc`, `/sys` and cgroups. An opener with a wider bound on its capabilities than the task's was CRIU, and is passed over. So a standby gives such a file the task's credentials back. |
+| The floor of the OOM score, where the mover has `CAP_SYS_RESOURCE` | Mended. Only a guest with all of root's capabilities showed it. |
+| After CRIU, the groups of a JVM's socket pair and of memcached's listeners | The pair's are CRIU's, and are passed over like an opener's. The listeners now get the task's. |
 | A thread's processors | Left to the engine, since each host gives a thread its own unless it has chosen. |
 | `TIF_SINGLESTEP`, `MM_CONTEXT_LOCK_LAM`, `SS_DISABLE`, `TCP_DSACK_SEEN`, ECN's bits, an accepted socket's inheritance, CRIU's unused group of a port, a timerfd's count | Declared, each with its reason. |
+
+redis, memcached, a JVM, Node and a SQLite server have each passed under containerd and under traffic: on a first move in `perch bench`, and in one trial of a move by CRIU and then two by a standby. That trial forced the first engine with a patch, and is not a test.
 
 ## Cost
 
@@ -75,6 +79,10 @@ The figures are µs for each item, the process's own 170 µs included. The roofl
 The schema is 11 kB of each whole snapshot. A profile was flat: a quarter to a third in the kernel, and the rest in masks, copies and maps.
 Replacing the map of copied memory with a direct table, with two smaller changes, **was a wrong guess.** In three runs in turn, threads took 5.0, 6.0 and 5.5 µs before, and 4.1, 4.4 and 5.6 after.
 But connections took 3.1, 3.2 and 3.5 before, and 3.7, 4.1 and 3.6 after, probably since each displaced copy costs a system call. The table is still in; let it probe further, or revert it.
+
+Since then a snapshot shares the bytes of each entry that is as in the one before, and up to four threads read the sockets. Most openers' credentials are no longer copied.
+On three cores, in one run each, decoding 10,000 connections went from 0.49 to 0.15 µs each, and encoding from 0.21 to 0.08. Taking went from 2.9 to 2.5, in a run whose roofline was twice as slow. [standby-connections.md](standby-connections.md) has the effect on a freeze.
+To index the tables' rules took about 60 ms from each mover's start, by its profile.
 
 ## A move by CRIU, compared
 
@@ -124,6 +132,19 @@ To check a kernel's types, unpack its `vmlinux`, run `objcopy -O binary --only-s
 `PERCH_TEST_BTF=$PWD/6.12.btf go test -v -run TablesResolve ./internal/linux/kernelstate`. That lists all that would be compared, and each declaration that no kernel needed.
 
 The tables resolve against Debian's 6.12.117. In a guest of it under emulation, two processes started alike were equal, and every row of changes showed but `POSIX_FADV_RANDOM`, whose file was on a tmpfs, which ignores advice. The servers were not run there.
+
+**Each new kernel has refused every process, until its members were declared.** That is safe, and it sends a whole fleet to CRIU, so list a kernel's members before using it.
+
+| Kernel | It needed | Then run |
+|---|---|---|
+| Debian's 6.12.124 | Nothing | In a guest: the engine's tests of connections, watches and churn, and some of its kinds |
+| Debian's 6.16 and 6.17 | The members of `sched_ext` and `mm_cid`; from 6.17, the table of futexes | Only their lists were read |
+| Debian's 6.18.15, 7.2.12 and 7.3.11 | Those; in 7.2 and 7.3, a few of the scheduler's, and a cache of pipes | In guests: both tables of kinds, options and churn |
+| A hosted 6.18.44 | `fs_struct.seq_upper`. No source was found for it. It is taken for a part of that structure's lock, by its name and since it was 1 after one `chdir`. | Drains |
+| A processor without protection keys | A refused `pkey_alloc` leaves a bit, and Node makes that call | In a guest: the test of it |
+
+Linux 6.19 to 7.1 were not tried.
+
 **Between 6.12 and 7.3 no process will be equal yet,** by reading those lists:
 
 - The vDSO's digest differs, as it should until the vDSO is carried.
@@ -136,8 +157,8 @@ The tables resolve against Debian's 6.12.117. In a guest of it under emulation, 
 
 ## Not done
 
-- **Speed.** See the figures above. Left to try: write a shared `cred` once and refer to it, where now each descriptor has a copy; copy only the spans of a socket that are compared; split descriptors among cores; and between kernels, compare runs of members as words.
-- **Namespaces' contents** are not compared: mounts, the host name, routes, System V objects. Only who shares which namespace is, the parent included. Today's checks must stay.
+- **Speed.** See the figures above. Left to try: copy only the spans of a socket that are compared; and between kernels, compare runs of members as words.
+- **Namespaces' contents** are not compared: mounts, the host name, routes, System V objects. Only who shares which namespace is, and for a container not even with its parent. Today's checks must stay.
 - **Sharing with other processes** is not seen, since counts of references are left out. Trees need identities across snapshots. A process with children is refused.
 - `Carried()` lists what the engine must check itself: registers, pages, guard markers, queued data, TCP's windows and timestamps, epoll's ready list and all deadlines.
 - `TCP_WINDOW_CLAMP`, `TCP_QUICKACK` and `SO_INCOMING_CPU` share their members with the kernel's own tuning, and are not compared, though the engine carries them. Nor are `F_NOTIFY` and `F_SET_RW_HINT`, which live in the inode.
