@@ -18,7 +18,7 @@ The script drains the hosts in turn, or moves each task to and fro. It can aim e
 | **A container's second read-only bind of one directory becomes writable,** and it overwrites the host's file. 0.6 does it too. | CRIU | 41b37d53 | The standby refused a container that CRIU had moved, since its mounts differed from a fresh one's. | 8d474e1b |
 | **Sparse memory with `MADV_HUGEPAGE` swells,** from 12 to 1,034 MiB, and a trimmed heap from 23 to 410. | Standby | f8c5895a | `holds-ordinary-tasks-move` | ff182622 |
 | **A one-shot timer that comes due in the dump never fires.** 0.6 does it too. | CRIU | dc28a2c7 | `alarms` hung after 58 moves; `move-loses-a-timer-that-is-due` | a91ab62c |
-| A blocking `connect` that is stopped just after its handshake fails with `EISCONN`. 0.6 does it too. The standby refused that state, and so handed it to CRIU. | CRIU | dc28a2c7 | `dialing`; `move-fails-a-connect-that-has-succeeded`, which needs busy cores | **Open.** No fix has been tried. |
+| A blocking `connect` that is stopped just after its handshake fails with `EISCONN`. 0.6 does it too. The standby refused that state, and so handed it to CRIU. | CRIU | dc28a2c7 | `dialing`; `move-fails-a-connect-that-has-succeeded`, which needs busy cores | 36eae9e7 |
 | The rounds cut a growing shared mapping in two, at the source, and its next `mremap` fails. 0.6 does it too. | Both | 3face477 | An aborted move of `growing-file`; `rounds-cut-a-growing-mapping-in-two` | dc28a2c7 |
 | A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | 1e68c8ef |
 | A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
@@ -52,19 +52,26 @@ Four false refusals were found too:
 | Every kind of fault, after the path's new handling of overload, seed 71009 | Standby | 629afad4 | 38,637 | 107 | 65 |
 | Fourteen activities, with cancels in the freeze | Standby | dc28a2c7 | 49,677 | 316 | 0 |
 | Twelve activities and Go | Standby | ef173e4c | 49,479 | 368 | 0 |
-A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
-One run, with seed 71003, failed by the divided area above. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
+| Every kind of fault, in the freeze, seed 71010 | Standby | 67896f16 | 39,541 | 236 | 90 |
+| Drains of redis, a JVM and SQLite under Podman, seed 71011 | Standby | 67896f16 | 28,928 | 22 | 55 |
+| Movers that hang in the freeze for up to 14 s, seed 71012 | Standby | 67896f16 | 11,924 | 66 | 14 |
+| Every kind of fault, in the freeze, seed 71013 | Standby | 17aa3d88 | 25,613 | 88 | 59 |
+| Drains under those, seed 71014 | CRIU | 17aa3d88 | 23,959 | 66 | 41 |
+| The same, seed 71016, without `memory` | Standby | c6329ec9 | 24,244 | 90 | 39 |
+The script prints no verdict on the 2 s, since its faults cut hosts off. A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
+**Two runs failed,** with seeds 71003 and 71015, the second at b0b09f70. In both an `mremap` of `memory` gave `EFAULT`, and nothing else went wrong. That activity divides its areas, so this is taken to be
+the divided area above, but that was not proved. The last run leaves it out for that reason. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
 Two runs of 206 and 558 moves failed only by the timer and the `connect` above, and one of 366 only by the divided area.
 
 These held too:
 
-- `tests/checker`, seed 71101, at 3face477: 26,210 calls, 3,936 moves and 227,981 messages.
+- `tests/checker`, seed 71101, at 3face477: 26,210 calls, 3,936 moves and 227,981 messages. Seed 71102, at 17aa3d88: 20,547, 2,274 and 190,869. Seed 71103, at b0b09f70: 20,482, 3,435 and 182,001.
 - A Podman pod whose two containers contend for robust mutexes in a volume and in `/dev/shm`, through 10 moves by standbys and 4 cancels.
 - `podman exec`, `pause`, `top` and the log of a container that standbys have moved, and a container near its limit on memory.
 - Some 45 of the small tasks of `holds-ordinary-tasks-move` under Podman, of which about two thirds went by the standby.
 
-**What found most.** Reading found the standby's first faults, and its authors had usually fixed one within ten minutes. The three old faults of CRIU's came only from a program that checks itself without pause,
-through hundreds of moves on crowded cores. No kill, pause or partition found anything.
+**What found most.** Reading found the standby's first faults, and its authors had usually fixed one within ten minutes. The lost timer, the failed `connect` and the cut mapping are old, and showed only in a program that checks itself without pause,
+through hundreds of moves on crowded cores. No kill, pause or partition was the cause of anything found.
 
 **Processor state.** The four scripts on it hold at 43e0a8f8. The two on AMX and on speculation move their programs, also with `TILES=1`, and the two on protection keys are refused unharmed.
 `TestStateIsCarried` and `TestSettingsAreCarried` pass in every row. The rows for tagged addresses, `PR_SET_IO_FLUSHER`, `PR_SCHED_CORE` and I/O ports skip here.
@@ -98,6 +105,7 @@ through hundreds of moves on crowded cores. No kill, pause or partition found an
 | The comparison of kernel state lost its row `affinity` | **Less strict, by design:** a thread that has just its host's processors gets the next host's. One row of the engine's checks a thread that has chosen its own. |
 | `TestTheWitnessDecides` became `TestTheWitnessFindsWhatNoKindLists` | Stricter, since its witness is real. |
 | `TestUnreadDataIsCarried` and `TestAnotherVDSOIsRefused` | As strict. |
+| `TestTheBenchmarkDrainsOnWorkers` runs from a pack, and the rig of rounds gives its hosts four cores | Known only from their authors' notes, and not read. |
 | The test of huge pages ignored a check's error | That was weaker, and has been undone. |
 | `TestAStarvedHostTellsItsTasksHowLongPacketsWait` | Stricter on recovery. Its first check, that one pause does not count, now comes after the host has caught up, since a host now reports its lag for as long as that lasts. So it shows only that a pause leaves no memory. |
 
