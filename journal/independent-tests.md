@@ -51,7 +51,7 @@ Four false refusals were found too:
 | Podman, with movers and agents killed in the freeze, seed 71008 | Standby | 0613e8fb | 28,858 | 10 | 41 |
 | Every kind of fault, after the path's new handling of overload, seed 71009 | Standby | 629afad4 | 38,637 | 107 | 65 |
 | Fourteen activities, with cancels in the freeze | Standby | dc28a2c7 | 49,677 | 316 | 0 |
-| Twelve activities and Go | Standby | ef173e4c | 49,479 | 368 | 0 |
+| Eleven activities and Go | Standby | ef173e4c | 49,479 | 368 | 0 |
 | Every kind of fault, in the freeze, seed 71010 | Standby | 67896f16 | 39,541 | 236 | 90 |
 | Drains of redis, a JVM and SQLite under Podman, seed 71011 | Standby | 67896f16 | 28,928 | 22 | 55 |
 | Movers that hang in the freeze for up to 14 s, seed 71012 | Standby | 67896f16 | 11,924 | 66 | 14 |
