@@ -16,6 +16,21 @@ So a gain of one change is taken from the profiles, as the time in its own funct
 | The same, by standbys | 0.73 | 0.48 | 15 | 264 |
 | And a cheaper start, and one check fewer | 0.61 | 0.45 | 15 | 182 |
 
+**Before and after,** without sampling, in turns on three fresh seeds, with nothing stolen. The later build also has standbys, the freeze's weights and the host's schedule, so its stalls and drains are not this work's alone.
+`full-host` and `container-rack` were not run for this.
+
+| | 43e0a8f8 | c99a9b7b | Target |
+|---|---|---|---|
+| Small: source, s a move | 1.32; 1.42; 1.52 | 0.58; 0.59; 0.46 | 0.3 |
+| Small: target | 0.50; 0.52; 0.59 | 0.43; 0.46; 0.39 | 0.2 |
+| Small: extra MiB at the source | 370; 381; 368 | 149; 192; 193 | 128 |
+| Small: drain, s | 26; 25; 28 | 17; 18; 13 | |
+| Small: p99 stall, ms | 3,484; 1,997; 3,237 | 179; **1,631**; 64 | |
+| Large: source, s a GiB | 3.3; 3.8; 4.0 | 2.3; 2.7; 2.8 | 1.2 |
+| Large: target | 3.2; 3.7; 3.9 | 2.5; 2.9; 3.1 | 1.2 |
+
+The stall of 1,631 ms was a JVM's, and is not explained.
+
 ## One process, or several
 
 | Option | Verdict |
