@@ -94,3 +94,45 @@ A source now admitted preparations by its idle cores, and froze one task at a ti
 
 A JVM's "read and send" fell from 50 ms to 12. `full-host`'s source had only 4.6 of its 8 cores busy.
 In `two-sources` the bottleneck moved to a target, where 30 to 49 threads waited for 4 cores. It had the five worst stalls, and one move to it aborted because it did not answer in time.
+
+## Last rounds, at c410d365 and ce5fe74e
+
+The standby was now the default. **Every drain here had a machine that lost a tenth or more of its time, so none judges the targets.**
+The first cluster was given up for that reason, before any drain of `two-sources` had ended. The second was little calmer, and had older processors, without AVX-512.
+Every value and volume was right, the standby carried all 400 tasks, and no move aborted. Only 0.6 broke the promise of 2 s.
+
+| Scenario | Nodes | Seed | p99 stall, ms: worst group; next | Freeze, ms: median; p99 | Drain, s | CPU-s a move: source; target | `quiet_ms`, p99 | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| `full-host` | 0.6 | 8401 | 9,278; 1,569 | 275; 9,119 | 40.2 | 2.42; 1.25 | 1,226 | 27% |
+| | | 8402 | 7,830; 1,235 | 163; 7,553 | 29.4 | 2.11; 1.08 | 604 | 37% |
+| | | 8403 | 9,238; 3,401 | 326; 7,166 | 35.7 | 2.21; 1.16 | 1,460 | 29% |
+| | c410d365 | 8401 | 150; 142 | 40; 133 | 25.5 | 0.83; 0.77 | 78 | 46% |
+| | | 8402 | 253; 178 | 35; 222 | 22.0 | 0.73; 0.69 | 428 | 36% |
+| | | 8403 | 77; 70 | 29; 72 | 15.9 | 0.74; 0.73 | 49 | 23% |
+| | Nothing moves | 8401 | | | | | 158 | |
+| `full-host`, older processors | 0.6 | 8501 | 6,833; 777 | 212; 6,816 | 35.4 | 2.46; 1.21 | 834 | 18% |
+| | | 8502 | 10,471; 1,385 | 199; 10,058 | 34.1 | 2.66; 1.34 | 699 | 14% |
+| | | 8503 | 12,617; 3,168 | 292; 12,397 | 41.7 | 2.81; 1.41 | 1,068 | 17% |
+| | ce5fe74e | 8501 | 307; 60 | 34; 140 | 20.2 | 0.91; 0.89 | 148 | 22% |
+| | | 8502 | 189; 68 | 35; 89 | 18.0 | 0.88; 0.80 | 78 | 10% |
+| | | 8503 | 186; 154 | 37; 174 | 21.5 | 0.97; 0.83 | 70 | 13% |
+| | Nothing moves | 8501 | | | | | 70 | |
+| `two-sources`, older processors | ce5fe74e | 8504 | 593; 548 | 81; 218 | 77.3 | 1.41; 1.45 | 201 | 29% |
+| | Nothing moves | 8504 | | | | | 77 | |
+
+The last drain is the slowest of all, and its first source had only 1.4 of 4 cores busy. Its cause is not known: there was no time for a second run, or for 0.6 beside it.
+Stolen time may make a source admit too few preparations, which the fall of `full-host`'s busy cores to 3.5 at 46% would fit.
+
+No cluster mixed processor models, so nothing here tests a move between them. Unequal limits were tried only in the first round. The five clusters took 41 core-hours.
+
+## What `whole-rack` needs
+
+It has not been run, since two sources miss its targets.
+
+- **135 machines and 588 cores:** 120 hosts of 4 cores, 3 of 4 for the store and routers (`--dedicated 3`), and 12 client hosts of 8.
+  One client host took 1.2 to 1.6 cores for 5,800 writes a second, and there each has 14,500.
+- About 100 core-hours, by estimate, for the start and one run, and 30 for each further run.
+- The same hard limits on every host, or `CAP_SYS_RESOURCE`.
+- Calmer machines than these. With nothing moving, `quiet_ms` had a p99 from 13 to 158 ms, and a stall is never below it.
+
+A source holds 2.4 GB, which is 6.4 s of a link of 3 Gbit/s. Its 50 moves at 0.84 CPU-seconds are 13 s of the 3.2 cores that its tasks leave. So CPU sets the roofline, well within the target of 45 s.
