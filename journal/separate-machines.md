@@ -120,8 +120,9 @@ Every value and volume was right, the standby carried all 400 tasks, and no move
 | `two-sources`, older processors | ce5fe74e | 8504 | 593; 548 | 81; 218 | 77.3 | 1.41; 1.45 | 201 | 29% |
 | | Nothing moves | 8504 | | | | | 77 | |
 
-The last drain is the slowest of all, and its first source had only 1.4 of 4 cores busy. Its cause is not known: there was no time for a second run, or for 0.6 beside it.
-Stolen time may make a source admit too few preparations, which the fall of `full-host`'s busy cores to 3.5 at 46% would fit.
+The last drain is the slowest of all, because **84 of its 100 tasks went to one of the two targets,** which had up to 20 moves open on its 4 cores.
+The other target lost 29% of its time to the hypervisor, and took almost nothing after the first 20 s, though no move aborted. Why the store avoided it is not known. There was no second run, and 0.6's was cut short.
+Nothing seems to limit a target's arrivals by its cores, as in the third round.
 
 No cluster mixed processor models, so nothing here tests a move between them. Unequal limits were tried only in the first round. The five clusters took 41 core-hours.
 
