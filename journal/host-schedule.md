@@ -109,6 +109,26 @@ A move there costs 2.9 CPU-seconds at its source and 3.9 at its target, for 0.4 
 One small change was kept. The throttle judged rounds by the rate of the first copy, which shares the link, and so held the redis of 9 GiB by 90% to shorten rounds of 30 ms. It now takes the better of that rate and the latest.
 That gained nothing that could be seen: the same redis was still throttled, from rounds of 47 MiB and 156 ms. The source's agent now logs the running time that a throttled task has lost.
 
+## Against 0.6
+
+ce5fe74e and the nodes of 03d60170 ran in turn under the same benchmark, on fresh seeds. This has all of the release's changes, and not only the schedule's. [performance.md](../docs/performance.md#containers-on-one-machine) has the totals.
+
+| `container-rack`: p99 stall, ms | ce5fe74e | 0.6 |
+|---|---|---|
+| The busy redis | 481; 395; 679 | 2,072; 6,933; 2,942 |
+| SQLite | 562; 115; 670 | 521; 1,961; 970 |
+| Node | 156; 148; 419 | 1,381; 3,093; 1,387 |
+| The redis of 9 GiB | 192; 374; 169 | 3,306; 7,801; 832 |
+| JVM | 146; 281; 190 | 1,709; 3,352; 3,102 |
+| Small redis servers | 141; 211; 290 | 2,316; 5,213; 2,275 |
+| The median freeze | 51; 54; 54 | 520; 1,893; 594 |
+| The longest freeze | 162; 273; 404 | 2,317; 5,179; 2,979 |
+| Stolen | 0.06; 0.21; 0.06 | 0.40; 0.63; 0.11 |
+
+In `full-host` the JVMs had 39, 50 and 40 ms, against 41 alone in an earlier run, and no other group passed 31. So no group stalls for over 1.5 times what it does alone there. In `container-rack` that does not hold: a small freeze takes about 20 ms alone, and 54 in the drain.
+
+Two figures are not explained. In two runs SQLite's stall was longer than any freeze, so it comes from something else, perhaps the disk that all hosts share. And a source once held 1,580 MiB beyond its tasks.
+
 ## Kubernetes
 
 The agent's cgroup has the weight that it has under systemd. `parallel` was 2, and is now only an upper bound of 64, so the agent's admission decides. Neither was timed.
