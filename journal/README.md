@@ -10,8 +10,14 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
-| [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and what containers on workers still need |
+| [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and how containers run on workers |
+| [separate-machines](separate-machines.md) | Drains of containers on nine machines: 0.6, CRIU and the standby, and what binds |
+| [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
+| [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
 | [standby](standby.md) | A second engine, which builds the task on its target while it runs: design, figures and what is left |
+| [standby-kinds](standby-kinds.md) | What a standby carries |
+| [standby-threads](standby-threads.md) | Its threads, and what each part of its freeze costs |
+| [standby-connections](standby-connections.md) | Its connections, and the random test under kills |
 | [kernel-state](kernel-state.md) | Comparing a process with its standby by the kernel's own types, and what a move by CRIU changes |
 | [independent-test-of-pods](independent-test-of-pods.md) | An independent test of the fixes to pods |
 | **The store** | |
@@ -27,6 +33,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |
 | [editions](editions.md) | Changing the rules of commands while old entries replay as they first ran |
 | [pinned-majority](pinned-majority.md) | Going on when one replica is dead and another reboots: a design, its model, and what cannot be done |
+| [reverted-replicas](reverted-replicas.md) | Telling a reverted replica by its uptime |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
 | [rival-disks](rival-disks.md) | Why one bad disk never outranks a majority |
 | [slow-links](slow-links.md) | Bulk data between replicas |
@@ -62,6 +69,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [evidence-of-reach](evidence-of-reach.md) | Eight stalls, and why a node that lives may still be no way through |
 | [replays](replays.md) | Telling a replay from a sign of life |
 | [router-speed](router-speed.md) | A router's packets, start and memory |
+| [one-owner](one-owner.md) | One owner for each packet: how a busy host stopped collapsing, and what is still missed |
 | [overload](overload.md) | Failure detection that does not feed on overload |
 | [retry-storms](retry-storms.md) | Retries that kept a full link full, and how hosts back off |
 | **Tasks** | |
@@ -127,6 +135,8 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [record-checker-reviewed](record-checker-reviewed.md) | Whether the mended checker of clients' records is as strict |
 | [who-owns-a-path](who-owns-a-path.md) | Claims on a machine's paths |
 | [inventory](inventory.md) | Comparing a restored process with its source |
+| [file-identity](file-identity.md) | A copy's device and inode numbers |
+| [probes-in-a-freeze](probes-in-a-freeze.md) | Who answers a frozen pod's probes |
 | [killed-dump](killed-dump.md) | Surviving CRIU's death |
 | [edition-4](edition-4.md) | What cluster version 0.6 changes in the log |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What they cost a drain together |
