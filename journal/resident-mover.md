@@ -119,3 +119,8 @@ The split of the runtimes between the hosts is an estimate. The rest is in small
 but not of a rename above a bind's source, which changes whose files it shows. So each look reads every container's table again.
 
 A small program in place of `perch-runc` would save most of its 75 ms, but is one more thing to install.
+
+## A cost to programs
+
+`criu-move-holds-a-second-copy`, which CI does not play, allows a program's move 48 MiB at its source. It took 44 and 39 at 1d1a8b72, and takes 54 to 59 at ce5fe74e; with `PERCH_ENGINE=criu`, 51 and 53.
+By reading, a program's mover now opens the standby's engine and keeps the kernel's types, though it serves one task and never uses a standby. It should be told its kind before it warms up. That has not been tried.

@@ -206,7 +206,7 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     text: >-
-      On hosts that are short of CPU, streams stall for over 2 s, also if only a drain or a woken sender's backlog takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
+      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s, and far longer if its sockets overflow. A drain crawls if the store or routers share overloaded cores. Nothing is lost, and the agent catches up once its load is well below its capacity. Give the store and routers cores of their own.
     scripts: [short-of-cpu-stalls, paused-rack-under-a-drain]
   - name: tcp-waits-for-a-timer
     kind: other promise
@@ -361,6 +361,11 @@ bugs:
     text: >-
       Running `lsof` on a busy current Node can give its io_uring a lasting worker thread. It is then refused a live move. Restart it, or move it cold.
     scripts: [lsof-makes-a-busy-node-unmovable]
+  - name: programs-mover-takes-too-much-memory
+    kind: other promise
+    text: >-
+      The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48.
+    scripts: [criu-move-holds-a-second-copy]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
