@@ -104,10 +104,11 @@ func (l *leader) refuse(now time.Time, c *call, refusal state.Outcome) {
 		return
 	}
 	c.refused = true
-	l.enqueue(proposal{cmd: c.cmd.Placeholder(refusal.Reason), call: c, done: func(now time.Time, o state.Outcome, err error) {
+	placeholder, whole := c.cmd.Placeholder(refusal, l.version())
+	l.enqueue(proposal{cmd: placeholder, call: c, done: func(now time.Time, o state.Outcome, err error) {
 		if err == nil && o.Reason == state.Conflict {
 			o, _ = l.m.Recall(c.cmd)
-		} else if o.Reason != state.Overloaded {
+		} else if o.Reason != state.Overloaded && !whole {
 			o = refusal
 		}
 		l.applied(now, c, o, err)

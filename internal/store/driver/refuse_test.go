@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"reflect"
 	"testing"
 
 	"perch.example/perch/addr"
@@ -11,10 +12,15 @@ func TestTheLeadersFinalRefusalOutlastsItsCauseAndItsLeader(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.members = []addr.Locator{77}
 	cmd, _ := state.NewCommand(state.KeyOf("refused"), &state.SetRouter{Locator: 77})
-	r.await(r.again(cmd), state.Refused)
+	first := r.again(cmd)
+	r.await(first, state.Refused)
 	r.members = nil
 	r.elect()
-	r.await(r.again(cmd), state.Refused)
+	repeat := r.again(cmd)
+	r.await(repeat, state.Refused)
+	if !reflect.DeepEqual(repeat.Outcome, first.Outcome) {
+		t.Errorf("the repeat was answered\n%+v, and the first call\n%+v", repeat.Outcome, first.Outcome)
+	}
 	r.do(cmd.Op())
 }
 

@@ -86,6 +86,7 @@ const (
 	opSetZone
 	opEndShared // and every later one needs edition 4
 	opShowCertificate
+	opDecline // and every later one needs edition 5
 )
 
 var newOp = [...]func() Op{
@@ -140,6 +141,7 @@ var newOp = [...]func() Op{
 	opEndShared:     func() Op { return new(EndShared) },
 
 	opShowCertificate: func() Op { return new(ShowCertificate) },
+	opDecline:         func() Op { return new(Decline) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are
@@ -162,6 +164,9 @@ type request struct {
 func newRequest(key Key, op Op, names []string) request {
 	if key == (Key{}) {
 		return request{}
+	}
+	if declined, is := op.(*Decline); is {
+		return request{key, declined.Content}
 	}
 	c := codec{out: make([]byte, 0, 64)}
 	if op.code(&c); len(names) > 0 {
@@ -203,10 +208,13 @@ func (o Origin) Command(key Key, op Op, names ...string) (Command, error) {
 	}
 	c.encoded = c.frame(make([]byte, 0, len(body.out)+24), byte(op.opcode()), body.out)
 	c.needs = max(body.needs, edition2)
-	if op.opcode() >= opEndShared {
-		c.needs = edition4
-	} else if op.opcode() > opRaiseVersion {
-		c.needs = edition3
+	switch code := op.opcode(); {
+	case code >= opDecline:
+		c.needs = edition5
+	case code >= opEndShared:
+		c.needs = max(c.needs, edition4)
+	case code > opRaiseVersion:
+		c.needs = max(c.needs, edition3)
 	}
 	return c, nil
 }
