@@ -34,31 +34,26 @@ func (c muteConn) Send(batch []transport.Datagram) int {
 	return c.PacketConn.Send(batch)
 }
 
-// A leaver calls a function when its copy stops.
-type leaver struct {
-	host.Task
-	stopped func()
-}
-
-func (l leaver) Stop(error) { l.stopped() }
-
-// The source's datagrams are lost from its release on, until a while after it begins to stop.
+// The source's datagrams are lost from before its release, until a while after it begins to stop.
 func TestAHostThatStopsFirstDeliversItsReleases(t *testing.T) {
 	t.Parallel()
-	c, link, released := newCluster(t), &muteLink{Network: transport.OS}, make(chan struct{})
-	leaving := counterKind
-	leaving.New = func(env *host.Env, args []byte) (host.Task, error) {
-		task, err := counterKind.New(env, args)
-		return leaver{task, func() { link.muted.Store(true); close(released) }}, err
+	c, link := newCluster(t), &muteLink{Network: transport.OS}
+	arriving := counterKind
+	arriving.Restore = func(env *host.Env, state []byte) (host.Task, error) {
+		link.muted.Store(true) // The target has the whole task, so it needs only the release.
+		return counterKind.Restore(env, state)
 	}
-	source := c.startHost(host.Config{Network: link, Kinds: map[string]host.Kind{"counter": leaving}})
-	target := c.startHost(host.Config{Kinds: map[string]host.Kind{"counter": counterKind}})
+	source := c.startHost(host.Config{Network: link, Kinds: map[string]host.Kind{"counter": counterKind}})
+	target := c.startHost(host.Config{Kinds: map[string]host.Kind{"counter": arriving}})
 	id, moved := c.create("counter", source), make(chan error, 1)
 	go func() { moved <- c.move(id, target) }()
-	select {
-	case <-released:
-	case err := <-moved:
-		t.Fatalf("the move ended early: %v", err)
+	// A freeze is counted at its end, which here is the release.
+	for source.Stats().FreezeTimes == (host.Histogram{}) {
+		select {
+		case err := <-moved:
+			t.Fatalf("the move ended before its release: %v", err)
+		case <-time.After(time.Millisecond):
+		}
 	}
 	time.AfterFunc(200*time.Millisecond, func() { link.muted.Store(false) })
 	check(source.Close())

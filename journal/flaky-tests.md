@@ -217,3 +217,10 @@ with the sender's limit, and CRIU sends from inside the program. Other jobs are 
 
 On a processor with protection keys it failed about one run in four, with "the restored thread has other vector registers". That was a false refusal by the product. The test's shell runs `sleep` a hundred times a second, so a freeze often stops a process at the end of its `execve`.
 Until such a thread has run, `ptrace` shows its `PKRU` as zero, though it has the default, `0x55555554`. CRIU's dump makes it run, so the copy was right and the source's sum was wrong. Such a thread is no longer compared. The test is unchanged.
+
+## TestAHostThatStopsFirstDeliversItsReleases
+
+It failed once in CI with "the move ended early", and then in 3 of 960 runs on crowded cores. The test was wrong, and had stopped testing anything.
+It took the source's `Stop` for the moment of the release. Since a released copy became a checkpoint, `Stop` comes only after the commit, so the test raced with the end of a move that had nothing wrong with it. With the fix taken out of `Close`, it still passed.
+
+It now mutes the source as the target restores, and waits until the source has counted the freeze. Without the fix it loses the task in 3 runs of 3, and with it 1,440 crowded runs passed.
