@@ -1,5 +1,11 @@
 package hidden
 
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
 // A Timer is one of timer_create's.
 type Timer struct {
 	// Overruns is what its waiting signal would report, as of the last timer_gettime. It is negative if none waits.
@@ -38,9 +44,10 @@ var (
 	signalTimer           = memberOf("sigqueue", "info._sifields._timer._tid")
 )
 
+const fromTimer = -2 // SI_TIMER
+
 // FiredTimers returns the ids of those whose signals wait for the thread, or with shared for its process.
 func (t Thread) FiredTimers(shared bool) (ids []uint32, _ error) {
-	const fromTimer = -2 // SI_TIMER
 	w, holder, queue := walk{Probe: t.probe}, t.address, ownQueue
 	if shared {
 		holder, queue = w.read(t.address, signalState), sharedQueue
@@ -51,4 +58,15 @@ func (t Thread) FiredTimers(shared bool) (ids []uint32, _ error) {
 		}
 	}
 	return ids, w.err
+}
+
+var signalNumber = memberOf("sigqueue", "info.si_signo")
+
+// AwaitsAlarm reports whether a SIGALRM that no POSIX timer has sent waits for the thread's process.
+func (t Thread) AwaitsAlarm() (bool, error) {
+	w := walk{Probe: t.probe}
+	awaits := slices.ContainsFunc(w.list(w.read(t.address, signalState), sharedQueue, signalLink), func(at uint64) bool {
+		return w.read(at, signalNumber) == uint64(unix.SIGALRM) && int32(w.read(at, signalCode)) != fromTimer
+	})
+	return awaits, w.err
 }

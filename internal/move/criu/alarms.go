@@ -103,7 +103,10 @@ func shortenAlarms(images Images, process int, passed time.Duration) (late []lat
 		*seconds, *rest, changed = uint64(left/time.Second), uint64(left%time.Second/unit), true
 		return overdue
 	}
-	shorten(timers.Real.Vsec, timers.Real.Vusec, time.Microsecond)
+	if alarm := timers.Real; shorten(alarm.Vsec, alarm.Vusec, time.Microsecond) > 0 && len(timers.Posix) > 0 {
+		queueAlarm(&entry)
+		*alarm.Vsec, *alarm.Vusec = alarm.GetIsec(), alarm.GetIusec()
+	}
 	for _, t := range timers.Posix {
 		switch t.GetClockId() {
 		case unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI:

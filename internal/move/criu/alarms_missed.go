@@ -21,15 +21,15 @@ func rearmMissed(view *hiddenView, pid int, entry *core.CoreEntry, images Images
 		return false, err
 	}
 	var missed map[uint32]int
+	hasAlarm := now.awaits(unix.SIGALRM)
 	if len(timers.Posix) > 0 {
 		if missed, err = missedTimers(view, pid, entry, images); err != nil {
 			return false, err
 		}
+		if hasAlarm, err = view.of(pid).AwaitsAlarm(); err != nil { // That signal may be a POSIX timer's too.
+			return false, err
+		}
 	}
-	isAlarm := func(s *siginfo.SiginfoEntry) bool {
-		return binary.NativeEndian.Uint32(s.Siginfo) == uint32(unix.SIGALRM)
-	}
-	lacksAlarm := now.awaits(unix.SIGALRM) && !slices.ContainsFunc(entry.Tc.GetSignalsS().GetSignals(), isAlarm)
 	for _, t := range timers.Posix {
 		left := float64(t.GetVsec()) + float64(t.GetVnsec())/1e9
 		period := float64(t.GetIsec()) + float64(t.GetInsec())/1e9
@@ -37,17 +37,18 @@ func rearmMissed(view *hiddenView, pid int, entry *core.CoreEntry, images Images
 		if missed[t.GetItId()] > 0 && (left == 0 || period > 0 && left > period/2) {
 			*t.Vsec, *t.Vnsec, changed = 0, 1, true
 		}
-		if missed[t.GetItId()] > 0 && t.GetSiSigno() == uint32(unix.SIGALRM) { // so that is whose it is
-			lacksAlarm = false
-		}
 	}
-	if lacksAlarm && timers.Real.GetVsec()+timers.Real.GetVusec() == 0 {
+	if hasAlarm && !hasDumpedAlarm(entry) && timers.Real.GetVsec()+timers.Real.GetVusec() == 0 {
 		*timers.Real.Vusec, changed = 1, true
 	}
 	return changed, nil
 }
 
-// missedTimers counts, by their ids, the signals of timers that a process has and its images lack.
+func hasDumpedAlarm(entry *core.CoreEntry) bool {
+	return slices.ContainsFunc(entry.GetTc().GetSignalsS().GetSignals(), func(s *siginfo.SiginfoEntry) bool { return numberOf(s) == unix.SIGALRM })
+}
+
+// missedTimers counts, by their ids, the signals of timers that a process has and that a restore would not give it.
 func missedTimers(view *hiddenView, pid int, entry *core.CoreEntry, images Images) (map[uint32]int, error) {
 	missed := map[uint32]int{}
 	compare := func(tid int, shared bool, dumped []*siginfo.SiginfoEntry) error {
@@ -55,7 +56,7 @@ func missedTimers(view *hiddenView, pid int, entry *core.CoreEntry, images Image
 		for _, id := range fired {
 			missed[id]++
 		}
-		for _, s := range dumped {
+		for _, s := range withoutMerged(dumped) {
 			if id, is := timerOf(s); is {
 				missed[id]--
 			}
@@ -76,6 +77,38 @@ func missedTimers(view *hiddenView, pid int, entry *core.CoreEntry, images Image
 		}
 	}
 	return missed, compare(pid, true, entry.GetTc().GetSignalsS().GetSignals())
+}
+
+// withoutMerged returns what is left of a queue once it has been sent again. Only a timer can queue a signal below SIGRTMIN
+// behind another of that number.
+func withoutMerged(queue []*siginfo.SiginfoEntry) []*siginfo.SiginfoEntry {
+	const firstRealTime = 32
+	seen := map[unix.Signal]bool{}
+	return slices.DeleteFunc(slices.Clone(queue), func(s *siginfo.SiginfoEntry) bool {
+		merges := seen[numberOf(s)]
+		seen[numberOf(s)] = numberOf(s) < firstRealTime
+		return merges
+	})
+}
+
+func numberOf(s *siginfo.SiginfoEntry) unix.Signal {
+	return unix.Signal(binary.NativeEndian.Uint32(s.Siginfo))
+}
+
+// queueAlarm adds the signal of an ITIMER_REAL that has come due to a process's image. If the restored timer were left to send
+// it, a POSIX timer's SIGALRM could come first, and swallow it.
+func queueAlarm(entry *core.CoreEntry) {
+	const infoSize, codeAt, fromKernel = 128, 8, 0x80
+	if hasDumpedAlarm(entry) {
+		return
+	}
+	info := make([]byte, infoSize)
+	binary.NativeEndian.PutUint32(info, uint32(unix.SIGALRM))
+	binary.NativeEndian.PutUint32(info[codeAt:], fromKernel)
+	if entry.Tc.SignalsS == nil {
+		entry.Tc.SignalsS = new(siginfo.SignalQueueEntry)
+	}
+	entry.Tc.SignalsS.Signals = append(entry.Tc.SignalsS.Signals, &siginfo.SiginfoEntry{Siginfo: info})
 }
 
 // timerOf returns the id of the timer that has sent a signal, if one has.
