@@ -6,9 +6,9 @@
 
 [kernel-state.md](kernel-state.md) had reasoned both. Each was reproduced in `tests/memory` before its fix.
 
-**A mapping lost the lock of its descriptor.** CRIU opens each mapping's file anew, so closing the descriptor freed an `flock` or an OFD lock that the mapping had kept. The copy now maps the file again through the descriptor, which may be another process's. A private mapping that has been written is refused, since to map it again would drop its pages.
+**A mapping lost the lock of its descriptor.** CRIU opens each mapping's file anew, so closing the descriptor freed an `flock` or an OFD lock that the mapping had kept. The copy now maps the file again through the descriptor, which may be another process's. The written pages of a private mapping are read first, and put back.
 
-Only an open file that is locked at the move is joined again. To join every one would add a trait to each SQLite server, and release 0.6 refuses traits that it does not know. So a lock that is first taken *after* a move by CRIU, on a file that was mapped before it, still ends with its descriptor. A standby had the same gap, but has no older release to heed: its freeze now maps every file again that shares its open file with a descriptor. That copies the written pages of such a private mapping once more, and was not timed.
+At first only an open file that was locked at the move was joined again, since release 0.6 refuses traits that it does not know. So a lock that was first taken *after* a move by CRIU still ended with its descriptor. Now every mapping that shares its open file with a descriptor is joined (`criu/joined.go`), and only a cluster of version 0.6 keeps the old rule. That costs a SQLite server one more visit in the freeze, which was not timed. A standby does the same in its freeze.
 
 **A file lost `POSIX_FADV_RANDOM`.** That, `SEQUENTIAL` and `NOREUSE` are carried. They change only speed, so they travel in a field that 0.6 passes over. An overlay keeps them in its lower file, which is not read, so there they are still lost.
 
@@ -85,7 +85,7 @@ POSIX timers, `mlock`, named areas, shared anonymous memory, memfds and deleted 
 
 ## Still wrong
 
-Each is an [open bug](../docs/known-issues.md), as is the lock that is first taken after a move by CRIU.
+Each is an [open bug](../docs/known-issues.md).
 
 **A signal that reaches the source after its last round is lost.** The test sends one signal before that round and one after, and only the first arrives. CRIU has the same window, by reasoning, so a refusal would gain nothing. Neither way out was built:
 

@@ -95,12 +95,6 @@ bugs:
     tests:
       - {package: tests/memory, name: TestARobustMutexInASharedFileStaysHeld}
       - {package: internal/move/standby, name: TestAStandbyThatIsKilledLeavesASharedFileAsItWas}
-  - name: criu-parts-a-mapping-from-its-descriptor
-    kind: wrong answer
-    text: >-
-      After a move by CRIU, an `flock` or an OFD lock that is first taken on a file that was already mapped ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
-    tests:
-      - {package: tests/memory, name: TestAMappingKeepsALockThatIsTakenAfterTheMove}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

@@ -74,10 +74,6 @@ func TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers(t *testing.T) {
 	newSetter(t, "maker_without_two_users").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
-func TestAMappingKeepsALockThatIsTakenAfterTheMove(t *testing.T) {
-	newKeeper(t, "late_flock").expectLost("criu-parts-a-mapping-from-its-descriptor")
-}
-
 func TestARobustMutexInASharedFileStaysHeld(t *testing.T) {
 	newKeeper(t, "robust_mutex").expectLost("move-abandons-a-robust-mutex")
 }

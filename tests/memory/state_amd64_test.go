@@ -47,7 +47,8 @@ func TestStateIsCarried(t *testing.T) {
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
 		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
-		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads`) {
+		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads
+		late_flock written_private_flock alarm_beside_timer timers_of_one_signal`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {
@@ -98,22 +99,21 @@ func TestARingThatCannotMoveIsFoundBeforeTheFreeze(t *testing.T) {
 
 func TestWhatCannotBeCarriedIsRefusedUnharmed(t *testing.T) {
 	for habit, reason := range map[string]string{
-		"mapping_keeps_lock":    "mapped and closed",
-		"written_private_flock": "privately",
-		"terminal":              "pseudo-terminal",
-		"raw_packet":            "unread packets",
-		"guarded_code":          "guard page",
-		"trapped_calls":         "traps its own",
-		"trapped_clock":         "RDTSC",
-		"segment":               "LDT",
-		"threads_directory":     "its own directory",
-		"exit_signal":           "SIGCHLD",
-		"headless_child":        "first thread",
-		"javas_child":           "a JVM has started",
-		"busy_ring":             "io_uring",
-		"ring_with_eventfd":     "io_uring",
-		"notify":                "F_NOTIFY",
-		"disordered_port":       "sockets of its port",
+		"mapping_keeps_lock": "mapped and closed",
+		"terminal":           "pseudo-terminal",
+		"raw_packet":         "unread packets",
+		"guarded_code":       "guard page",
+		"trapped_calls":      "traps its own",
+		"trapped_clock":      "RDTSC",
+		"segment":            "LDT",
+		"threads_directory":  "its own directory",
+		"exit_signal":        "SIGCHLD",
+		"headless_child":     "first thread",
+		"javas_child":        "a JVM has started",
+		"busy_ring":          "io_uring",
+		"ring_with_eventfd":  "io_uring",
+		"notify":             "F_NOTIFY",
+		"disordered_port":    "sockets of its port",
 	} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)

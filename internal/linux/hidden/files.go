@@ -64,6 +64,9 @@ func (f File) Locks() (all []Lock, _ error) {
 	return all, f.err
 }
 
+// Address is the kernel's.
+func (f File) Address() uint64 { return f.address }
+
 // Is reports whether two are the same open file.
 func (f File) Is(other File) bool { return f.address == other.address }
 

@@ -98,26 +98,17 @@ func lockRefused(file string) error {
 	return fmt.Errorf("the program's lock on %s cannot be taken here; on a shared volume the source still holds it", file)
 }
 
-// A mappedLock is a mapping whose open file has a lock, which lasts for as long as either the mapping or a descriptor
-// does. CRIU finds locks only through descriptors, and opens each mapping's file anew.
+// A mappedLock is a mapping whose open file has an flock and no descriptor, as the JVM's counters have. CRIU finds locks
+// only through descriptors.
 type mappedLock struct {
 	precopy.Span
 	Protection, Offset uint64
-	// Write is for an flock that only the mapping keeps, as the JVM's on its counters.
-	Write bool
-	// Through is a descriptor of the same open file, if the tree still has one.
-	Through *lockHolder `json:",omitempty"`
+	Write              bool
 
 	file hidden.File
 }
 
-// A lockHolder is a descriptor of the process that has an id in the tree's own PID namespace.
-type lockHolder struct{ Process, FD int }
-
-var (
-	errMappedLock  = errors.New("the task has locked, mapped and closed a file, which can be carried only for flock and one shared mapping")
-	errWrittenLock = errors.New("the task has locked a file, mapped it privately, and written to that mapping")
-)
+var errMappedLock = errors.New("the task has locked, mapped and closed a file, which can be carried only for flock and one shared mapping")
 
 func readMappedLocks(s subject) (all []mappedLock, _ error) {
 	mappings, err := s.mappings()
@@ -125,10 +116,10 @@ func readMappedLocks(s subject) (all []mappedLock, _ error) {
 		return nil, err
 	}
 	for _, m := range mappings {
-		if m.Lockable == 0 {
+		if !m.MayBeLocked {
 			continue
 		}
-		l := mappedLock{Span: m.Span, Protection: m.Protection, Offset: m.Offset, file: s.hidden().FileAt(m.Lockable)}
+		l := mappedLock{Span: m.Span, Protection: m.Protection, Offset: m.Offset, file: s.hidden().FileAt(m.File)}
 		locks, err := l.file.Locks()
 		if err != nil {
 			return nil, err
@@ -136,34 +127,20 @@ func readMappedLocks(s subject) (all []mappedLock, _ error) {
 		if locks == nil {
 			continue
 		}
-		if l.Through, err = findHolder(s.view, l.file); err != nil {
+		holders, err := s.view.holders()
+		if err != nil {
 			return nil, err
 		}
-		switch {
-		case l.Through == nil && (len(locks) > 1 || !locks[0].Whole || !m.Shared):
-			return nil, errMappedLock
-		case l.Through == nil:
-			l.Write = locks[0].Write
-		case !m.Shared && m.HasOwnPages: // To map it again would drop them.
-			return nil, errWrittenLock
+		if _, isJoined := holders[m.File]; isJoined {
+			continue
 		}
+		if len(locks) > 1 || !locks[0].Whole || !m.Shared {
+			return nil, errMappedLock
+		}
+		l.Write = locks[0].Write
 		all = append(all, l)
 	}
 	return all, nil
-}
-
-// findHolder returns the least of a tree's descriptors for an open file, so that both copies name the same, or nil.
-func findHolder(view *hiddenView, file hidden.File) (least *lockHolder, err error) {
-	err = eachDescriptor(view.tree, func(d descriptor) error {
-		if d.isSocket() || least != nil && least.Process <= d.process.ownID {
-			return nil
-		}
-		if file.Is(view.of(d.pid).File(d.number)) {
-			least = &lockHolder{d.process.ownID, d.number}
-		}
-		return nil
-	})
-	return least, err
 }
 
 func checkMappedLocks(tree Tree) error {
@@ -202,9 +179,6 @@ func takeMappedLocks(s subject, all []mappedLock) error {
 // take keeps the settings of the mapping that CRIU has made.
 func (l mappedLock) take(g trace.Guest, s subject, m precopy.Mapping) error {
 	m.Span, m.Protection, m.Offset = l.Span, l.Protection, l.Offset
-	if l.Through != nil {
-		return l.Through.mapAgain(g, s.view.tree, m)
-	}
 	how, link := uint64(unix.LOCK_SH), mappingLink(s.pid, l.Span)
 	if l.Write {
 		how = unix.LOCK_EX
@@ -215,16 +189,5 @@ func (l mappedLock) take(g trace.Guest, s subject, m precopy.Mapping) error {
 			return fmt.Errorf("%w (%w)", lockRefused(name), err)
 		}
 		return nil
-	})
-}
-
-// mapAgain has a process replace a mapping by a like one of the descriptor's open file.
-func (h lockHolder) mapAgain(g trace.Guest, tree Tree, m precopy.Mapping) error {
-	ids, err := tree.ids(false)
-	if err != nil {
-		return err
-	}
-	return borrow(ids[h.Process], h.FD, func(ours int) error {
-		return lend(g, ours, func(theirs uint64) error { return mapOver(g, m, theirs) })
 	})
 }

@@ -93,6 +93,9 @@ func mapOver(g trace.Guest, m precopy.Mapping, fd uint64) error {
 	if m.Shared {
 		flags = unix.MAP_SHARED | unix.MAP_FIXED
 	}
+	if m.Unreserved() {
+		flags |= unix.MAP_NORESERVE
+	}
 	if m.InMemory() {
 		flags |= unix.MAP_LOCKED
 		if _, err := g.Call(unix.SYS_MUNLOCK, m.Start, m.Size()); err != nil { // or both would count against its limit

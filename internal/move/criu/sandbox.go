@@ -46,6 +46,10 @@ type hiddenView struct {
 	once    sync.Once
 	threads map[int]hidden.Thread
 	err     error
+
+	holdersOnce sync.Once
+	holderOf    map[uint64]fileHolder
+	holdersErr  error
 }
 
 // of returns a thread that has nothing if that has gone, or if err is set.

@@ -27,7 +27,9 @@ var threadTraits = []trait{
 var processTraits = []trait{
 	newTrait("core dump filter", readDumpFilter, func(s subject, filter string) error { return s.writeProc("coredump_filter", "0x"+filter) }),
 	newTrait("ignored SIGTRAP", ignoresTraps, ignoreTraps),
-	newTrait("locks of mapped files", readMappedLocks, takeMappedLocks), // before the descriptors', which its close drops
+	// These two come before the descriptors' locks, which their closes drop.
+	newTrait("locks of mapped files", readMappedLocks, takeMappedLocks),
+	newTrait("mappings of descriptors", readJoinedMappings, joinMappings),
 	newTrait("unread ends of file", readEOFs, typeEOFs),
 	newTrait("removed segments", readRemovedSegments, removeSegments),
 	newTrait("used semaphores", readUsedSets, useSets),

@@ -29,6 +29,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
@@ -299,9 +300,14 @@ static int childs_mapping_keeps_flock(void) {
 }
 
 static int written_private_flock(void) {
-	int fd = new_file();
-	*(volatile char *)mmap(0, 4096, RW, MAP_PRIVATE, fd, 0) = 1;
-	return stays(!flock(fd, LOCK_EX));
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR);
+	if (ftruncate(fd, 3 * 4096)) abort();
+	volatile char *at = mmap(0, 3 * 4096, RW, MAP_PRIVATE, fd, 0);
+	at[0] = 1, at[2 * 4096] = 2;
+	if (mprotect((void *)at, 4096, PROT_READ) || flock(fd, LOCK_EX)) abort();
+	await_move();
+	if (pwrite(other, "\3", 1, 4096) != 1 || close(fd)) abort();
+	return flock(other, LOCK_SH | LOCK_NB) && at[0] == 1 && at[4096] == 3 && at[2 * 4096] == 2 && read(other, (void *)at, 1) < 0;
 }
 
 // reads_ahead reports whether reading the first byte of an uncached file brings in its second page.
@@ -389,6 +395,40 @@ static int overruns(void) {
 	tick(CLOCK_REALTIME, TIMER_ABSTIME, milliseconds(CLOCK_REALTIME) - DAY);
 	await_move();
 	return sigwaitinfo(&set, &info) > 0 && info.si_overrun >= DAY;
+}
+
+// Each round has an alarm, and just after it a timer that sends SIGALRM too. Linux queues both.
+static int alarm_beside_timer(void) {
+	sigset_t alarms = only(SIGALRM), asked = only(SIGUSR1);
+	timer_t timer;
+	timer_create(CLOCK_MONOTONIC, 0, &timer);
+	name("ready");
+	for (int lacking = 0;; sched_yield()) {
+		struct itimerspec left;
+		long us = 1 + random() % 4000;
+		setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, us}}, 0);
+		timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 1000 * (us + 50)}}, 0);
+		do usleep(100), timer_gettime(timer, &left); while (left.it_value.tv_nsec);
+		for (int count = 0, naps = 0; count < 2 && !lacking; lacking = ++naps > 1000) count += sigtimedwait(&alarms, 0, &(struct timespec){0, 1000000}) > 0;
+		if (sigtimedwait(&asked, 0, &(struct timespec){0}) > 0) return !lacking;
+	}
+}
+
+static int timers_of_one_signal(void) {
+	sigset_t alarms = only(SIGALRM);
+	siginfo_t info;
+	setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1}}, 0);
+	usleep(1000);
+	for (int i = 0; i < 2; i++) {
+		timer_t timer;
+		timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGALRM, .sigev_value.sival_int = 1 << i}, &timer);
+		timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 1}}, 0);
+	}
+	usleep(1000);
+	await_move();
+	int senders = 0;
+	while (sigtimedwait(&alarms, &info, &(struct timespec){0}) > 0) senders += info.si_code == SI_TIMER ? info.si_int : 4;
+	return senders == 7;
 }
 
 static void *work(void *unused) {
@@ -971,6 +1011,8 @@ int main(int count, char **words) {
 	HABIT(written_private_flock);
 	HABIT(random_reads);
 	HABIT(overruns);
+	HABIT(alarm_beside_timer);
+	HABIT(timers_of_one_signal);
 	HABIT(few_processes);
 	HABIT(handler_over_vdso);
 	HABIT(clock_readers);

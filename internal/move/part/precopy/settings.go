@@ -62,8 +62,9 @@ type Mapping struct {
 	Protection, Key uint64
 	Shared          bool
 	Offset          uint64
-	// Lockable is the kernel's address of its open file, if that one's inode has ever been locked.
-	Lockable uint64
+	// File is the kernel's address of its open file. MayBeLocked says that the file's inode has ever been locked.
+	File        uint64
+	MayBeLocked bool
 	// HasOwnPages says that a private one may have pages that are no longer its file's.
 	HasOwnPages bool
 
@@ -72,6 +73,9 @@ type Mapping struct {
 
 // InMemory reports whether mlock keeps it there.
 func (m Mapping) InMemory() bool { return m.flags&locked != 0 }
+
+// Unreserved reports whether it was made with MAP_NORESERVE.
+func (m Mapping) Unreserved() bool { return m.flags&(1<<21) != 0 }
 
 // OpenedForWriting reports whether the file of a shared one was, whatever its protection is now.
 func (m Mapping) OpenedForWriting() bool { return m.flags&sharedWrites != 0 }
@@ -110,10 +114,8 @@ func Mappings(pid int, memory uint64) (all []Mapping, err error) {
 	for _, a := range areas {
 		const keyShift, keyMask = 32, 15 // VM_PKEY_SHIFT
 		m := Mapping{Span: a.Span, flags: a.flags, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}
-		if m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page; a.locks != 0 {
-			m.Lockable = a.file
-		}
-		m.HasOwnPages = a.anonVMA != 0
+		m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page
+		m.File, m.MayBeLocked, m.HasOwnPages = a.file, a.locks != 0, a.anonVMA != 0
 		all = append(all, m)
 	}
 	return all, err
