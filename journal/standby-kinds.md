@@ -87,12 +87,7 @@ POSIX timers, `mlock`, named areas, shared anonymous memory, memfds and deleted 
 
 Each is an [open bug](../docs/known-issues.md).
 
-**A signal that reaches the source after its last round is lost.** The test sends one signal before that round and one after, and only the first arrives. CRIU has the same window, by reasoning, so a refusal would gain nothing. Neither way out was built:
-
-| Option | Why not |
-|---|---|
-| Look again just before the commit, and abort if a signal has come | It narrows the window, but the source can be signalled until it is killed, which is after the commit. |
-| Read the queues just before the kill, and send them on | It takes a new message after the commit, which the source's crash can lose, and which can arrive after later signals. |
+**A signal that reaches the source after its release is lost.** See [bugs/late-signals.md](bugs/late-signals.md).
 
 **A robust mutex in a shared file is marked as abandoned.** The kernel walks the robust list of whichever copy ends. A standby that is discarded empties its lists first, but one that is killed cannot. That happens when its mover dies, and when a move aborts after the mover has left it to its cgroup's freezer.
 

@@ -234,6 +234,7 @@ func (s *steps) newPipeline(recipe *Recipe) (*criu.Pipeline, error) {
 		return task, err
 	})
 	pipeline := criu.NewPipeline(filepath.Join(scratchDir(s.Task), "images"), workload, carrier)
+	pipeline.KeepHere = keepHere
 	if ledgers, err := os.Readlink(files.LedgersLink(s.Task.Dir)); err == nil { // or nothing can arrive
 		pipeline.GhostNotes = ghostNotes(ledgers)
 	}

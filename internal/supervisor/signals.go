@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/records"
+	"perch.example/perch/mover"
 )
 
 // Forwarded are the signals that reach a program through `perch run` as they are.
@@ -166,9 +167,14 @@ func (s *supervisor) keepHere() {
 	if !held || s.mail.obstacle() == nil {
 		return
 	}
-	machine, err := records.Open(s.Task.Dir)
+	keepHere(s.Task)
+}
+
+// keepHere asks a frozen task's agent to abort its move, which it does unless it has released the task.
+func keepHere(t mover.Task) {
+	machine, err := records.Open(t.Dir)
 	if err == nil {
-		err = machine.Keep(s.Task.ID)
+		err = machine.Keep(t.ID)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "perch: cannot keep the task here for a signal:", err)

@@ -64,6 +64,17 @@ func (m *machine) killAt(step string) (killed func() bool) {
 	return func() bool { return os.Remove(m.path("kill")) != nil }
 }
 
+// holdAt has the machine's mover wait at a step, until release.
+func (m *machine) holdAt(step string) (reached, release func()) {
+	m.write("kill", "%s\nhold", step)
+	held := m.path("kill.held")
+	reached = func() {
+		m.Helper()
+		m.eventually("the mover is at "+step, func() bool { return must(filepath.Glob(held)) != nil })
+	}
+	return reached, func() { m.check(os.Remove(held)) }
+}
+
 // runProgram starts a program with `perch run`, after some commands of the shell. It has a volume, and serves as server does.
 func (m *machine) runProgram(before string) addr.ID {
 	m.run("mkdir", "-p", "/var/lib/data")

@@ -28,7 +28,8 @@ func At(event string) {
 }
 
 // dieIfAsked lets a test kill a process at any event. $PERCH_STAMPS_KILL names a file that has the event's beginning, and
-// perhaps a delay on a second line. The one process that removes the file is killed.
+// perhaps a delay on a second line. The one process that removes the file is killed. If the second line is "hold", the
+// step waits instead, for as long as a file exists that it makes by adding ".held" to that name.
 func dieIfAsked(event string) {
 	path := os.Getenv("PERCH_STAMPS_KILL")
 	if path == "" {
@@ -39,12 +40,22 @@ func dieIfAsked(event string) {
 	if err != nil || wanted == "" || !strings.HasPrefix(event, wanted) || os.Remove(path) != nil {
 		return
 	}
+	if later == "hold" {
+		holdWhileExists(path + ".held")
+		return
+	}
 	die := func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) }
 	if delay, err := time.ParseDuration(later); err == nil {
 		time.AfterFunc(delay, die)
 		return
 	}
 	die()
+}
+
+func holdWhileExists(path string) {
+	for err := os.WriteFile(path, nil, 0o600); err == nil; _, err = os.Stat(path) {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // WantsLogs reports whether $PERCH_STAMPS_LOGS asks for other programs' detailed logs too, which slow them.

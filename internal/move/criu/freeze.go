@@ -38,6 +38,9 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 		return err
 	}
 	stamp.At("source: paused")
+	if err := p.watchSignals(t); err != nil {
+		return err
+	}
 	if err := p.check(t, p.trees, paused); err != nil {
 		return err
 	}

@@ -51,6 +51,8 @@ const maxDescription = 16 << 20
 type Pipeline struct {
 	// GhostNotes is a directory that outlasts the process, for [SweepGhosts]. It may be empty.
 	GhostNotes string
+	// KeepHere aborts the move for which a task is frozen, unless its host has released it. It may be nil.
+	KeepHere func(mover.Task)
 
 	workload Workload
 	carriers []Carrier
@@ -65,6 +67,7 @@ type Pipeline struct {
 	loopback bool           // it may be held
 	paths    claim
 	urgency  urgency
+	signals  *signalWatch // at the source, from the stop until the copy resumes or ends
 
 	engine     mover.Engine
 	departures departures // of each tree, at the source of a move by standbys
@@ -515,6 +518,7 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 // Resume implements mover.Mover.
 func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	stamp.At("resume")
+	p.endSignalWatch()
 	if p.trees == nil && !t.Untouched { // the last mover died in a move
 		priority.Sweep()
 		p.loopback = true
@@ -575,6 +579,7 @@ func (p *Pipeline) Tidy() error {
 // Discard implements mover.Mover.
 func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.urgency.end()
+	p.reportLateSignals(t)
 	p.letGo()
 	p.closeStandbys() // first, since a process does not end until its tracer lets go
 	if err := p.workload.Discard(ctx, t); err != nil {

@@ -145,6 +145,9 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 		return mover.Fallback(err)
 	}
 	stamp.At("source: stopped")
+	if err := p.watchSignals(t); err != nil {
+		return err
+	}
 	var own, shared errgroup.Group
 	for i, d := range p.departures {
 		tree := p.trees[i]

@@ -31,6 +31,7 @@ func TestAStandbyThatIsKilledLeavesASharedFileAsItWas(t *testing.T) {
 	known.Fails(t, "move-abandons-a-robust-mutex", symptom)
 }
 
+// Package criu aborts a move for such a signal, unless the source has released the task. The engine alone shows that case.
 func TestASignalAfterTheLastRoundIsCarried(t *testing.T) {
 	k, _ := startContainer(t, 0, compile(t, "contained"), "blocked-signals")
 	k.expectKept()
