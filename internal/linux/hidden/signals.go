@@ -2,8 +2,6 @@ package hidden
 
 import "golang.org/x/sys/unix"
 
-var signalNumber = memberOf("sigqueue", "info.si_signo")
-
 // SentSignals returns those that wait for the thread's process, and that came from kill or sigqueue.
 func (t Thread) SentSignals() (all []unix.Signal, _ error) {
 	const byKill, byQueue = 0, -1 // SI_USER and SI_QUEUE
