@@ -23,7 +23,7 @@ The script drains the hosts in turn, or moves each task to and fro. It can aim e
 | A signal that comes in the freeze is dropped, though `podman kill` succeeds: 6 of 116 under CRIU, and 9 of 250 under the standby. | Both | 966fb481 | Reading; `move-drops-a-containers-signal` | 1e68c8ef |
 | A file's mapping that has grown between rounds can never be remapped. | Standby | 45b0fc74 | Reading; `growing-file` | 4f67a930 |
 | Nor can an area that `mprotect` had divided when it moved. | Standby | 8b1e724c | Reading; `divided-area` | f8c5895a |
-| That fix, and CRIU's staging, cover only an area that stands still. One that is made and divided during the rounds still stays apart. 0.6 does it too. | Both | ef173e4c | `divided-area`, made sharper; `move-keeps-a-divided-area-apart`. Two guesses at a layout that fails while standing still were wrong. | **Open.** No fix has been tried. |
+| That fix, and CRIU's staging, cover only an area that stands still. One that is made and divided during the rounds still stays apart. 0.6 does it too. | Both | ef173e4c | `divided-area`, made sharper; `move-keeps-a-divided-area-apart`. Two guesses at a layout that fails while standing still were wrong. | [Fixed](bugs/move-keeps-a-divided-area-apart.md) |
 | A sleep starts again, and so ends late. Its authors had listed that. | Standby | 45b0fc74 | `timed-waits` | f8c5895a |
 | A thread that is stopped in the vDSO adds the target's offset to the source's clock, so one reading is wrong by the difference of their uptimes. | Both | 8b1e724c | Disassembly. Of 3,000 stops of a thread that only reads the clock, 4 fell in those five instructions. **The wrong reading was never seen:** that takes two kernels. | f8c5895a, 75de9b60 |
 | Nothing looked for pinned pages, or for an `exec` between rounds. | Standby | 43e0a8f8 | Only reading | 4f67a930 |
@@ -59,8 +59,8 @@ Four false refusals were found too:
 | Drains under those, seed 71014 | CRIU | 17aa3d88 | 23,959 | 66 | 41 |
 | The same, seed 71016, without `memory` | Standby | c6329ec9 | 24,244 | 90 | 39 |
 The script prints no verdict on the 2 s, since its faults cut hosts off. A run of the standby includes its falls back to CRIU. From 0613e8fb on, the script also demands that no cgroup stays raised and no task keeps a mover's niceness or cgroup.
-**Two runs failed,** with seeds 71003 and 71015, the second at b0b09f70. In both an `mremap` of `memory` gave `EFAULT`, and nothing else went wrong. That activity divides its areas, so this is taken to be
-the divided area above, but that was not proved. The last run leaves it out for that reason. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
+**Two runs failed,** with seeds 71003 and 71015, the second at b0b09f70. In both an `mremap` of `memory` gave `EFAULT`, and nothing else went wrong. That activity divides its areas, so this was taken to be
+the divided area above. A later [trial](bugs/move-keeps-a-divided-area-apart.md#the-two-failures-under-faults) found that the rounds alone can do it, at the source. The last run leaves it out for that reason. One, with seed 71005, killed agents so often that no move committed, and so showed nothing.
 Two runs of 206 and 558 moves failed only by the timer and the `connect` above, and one of 366 only by the divided area.
 
 These held too:

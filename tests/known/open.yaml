@@ -52,7 +52,7 @@ bugs:
   - name: precopy-keeps-a-new-mapping-from-merging
     kind: wrong answer
     text: >-
-      While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail.
+      While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail. So can one within that mapping, if `mprotect` has divided it before its first write.
     scripts: [precopy-keeps-a-new-mapping-from-merging]
   - name: move-ends-a-timed-wait
     kind: wrong answer
@@ -71,11 +71,6 @@ bugs:
       If the process that made a Unix connection has given up that user and another for good, or root while it keeps capabilities, or has ended and a thread has since been given its id, `SO_PEERCRED` names another process after a live move. The user and group are right.
     tests:
       - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers}
-  - name: move-keeps-a-divided-area-apart
-    kind: wrong answer
-    text: >-
-      An anonymous area that a program makes and divides with `mprotect` while its memory is copied may never become one again, under either engine. A later `mremap` across it then fails with `EFAULT`. Move such tasks cold.
-    scripts: [move-keeps-a-divided-area-apart]
   - name: clock-read-under-a-handler
     kind: wrong answer
     text: >-

@@ -43,6 +43,7 @@ func TestStateIsCarried(t *testing.T) {
 	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent
 		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
 		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
+		divided_areas new_divided_areas
 		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
 		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring

@@ -3,6 +3,7 @@ package criu
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
@@ -36,15 +37,15 @@ func fitAreas(images Images) (map[int][]trace.Call, error) {
 		if err != nil {
 			return nil, err
 		}
-		later := append(takeLockedGuards(&image), withoutHugePages(&image)...)
+		later := slices.Concat(openDividers(&image), takeLockedGuards(&image), withoutHugePages(&image))
 		count := len(image.Vmas)
 		if protections[p.GetPid()], err = separateAreas(&image, protections[p.GetPpid()]); err != nil {
 			return nil, err
 		}
-		if later == nil && len(image.Vmas) == count {
+		if len(later) == 0 && len(image.Vmas) == count {
 			continue
 		}
-		if later != nil {
+		if len(later) > 0 {
 			calls[int(p.GetPid())] = later
 		}
 		if err := writeImage(path, magic, &image); err != nil {

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/move/part/precopy"
 )
 
@@ -49,17 +48,21 @@ const (
 
 	// vmPassing note how the area is tracked, and how it was once charged.
 	vmPassing = vmTracked | vmSoftDirty | vmAccounted
-	// vmWasWritten is not the kernel's. It marks anonymous memory that has been written, and may not be now.
-	vmWasWritten = 1 << 63
+	vmAdvice  = vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
 	// vmChangeable can change without the loss of pages.
-	vmChangeable = vmAccess | vmKey | vmWasWritten
-	vmCarried    = vmWasWritten | vmAccess | vmKey | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve |
-		vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
+	vmChangeable = vmAccess | vmKey | vmAdvice
+	vmCarried    = vmChangeable | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve
 )
 
-var adviceByFlag = map[uint64]uint64{
-	vmSequential: unix.MADV_SEQUENTIAL, vmRandom: unix.MADV_RANDOM, vmDontFork: unix.MADV_DONTFORK, vmWipeOnFork: unix.MADV_WIPEONFORK,
-	vmDontDump: unix.MADV_DONTDUMP, vmHuge: unix.MADV_HUGEPAGE, vmNoHuge: unix.MADV_NOHUGEPAGE,
+// advices has the values of madvise that set and clear each flag. Only the opposite advice clears one about huge pages.
+var advices = []struct{ flag, set, clear uint64 }{
+	{vmSequential, unix.MADV_SEQUENTIAL, unix.MADV_NORMAL},
+	{vmRandom, unix.MADV_RANDOM, unix.MADV_NORMAL},
+	{vmDontFork, unix.MADV_DONTFORK, unix.MADV_DOFORK},
+	{vmWipeOnFork, unix.MADV_WIPEONFORK, unix.MADV_KEEPONFORK},
+	{vmDontDump, unix.MADV_DONTDUMP, unix.MADV_DODUMP},
+	{vmHuge, unix.MADV_HUGEPAGE, unix.MADV_NOHUGEPAGE},
+	{vmNoHuge, unix.MADV_NOHUGEPAGE, unix.MADV_HUGEPAGE},
 }
 
 // An area is a record as another host understands it.
@@ -68,22 +71,41 @@ type area struct {
 	Flags uint64
 	// File is zero if the memory is anonymous.
 	File fileID
-	// Base is the offset in the file that address zero would show, which is the same for every part of a mapping.
+	// Base is the offset that address zero would show, which is the same for every part of a mapping. Anonymous memory has
+	// one too, which is zero unless mremap has moved it.
 	Base uint64
+	// AnonVMA identifies the source kernel's record of an anonymous area's pages, and is zero until its first write.
+	AnonVMA uint64
 }
 
 func (r *areaRecord) area() area {
-	a := area{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags &^ vmPassing, File: r.File}
-	if a.hasFile() {
-		a.Base = r.Page*pageSize - r.Start
-	} else if r.OwnPages != 0 && r.Flags&unix.PROT_WRITE == 0 {
-		a.Flags |= vmWasWritten
+	a := area{Span: precopy.Span{Start: r.Start, End: r.End}, Flags: r.Flags &^ vmPassing, File: r.File, Base: r.Page*pageSize - r.Start}
+	if !a.hasFile() {
+		a.AnonVMA = r.OwnPages
 	}
 	return a
 }
 
 func (a *area) hasFile() bool  { return a.File.Open != 0 }
 func (a *area) isShared() bool { return a.Flags&vmShared != 0 }
+
+func (a *area) isWritable() bool { return a.Flags&unix.PROT_WRITE != 0 }
+func (a *area) wasWritten() bool { return a.AnonVMA != 0 }
+
+// canBecome reports whether mprotect and madvise can make an area like another.
+func (a *area) canBecome(b *area) bool {
+	losesAdviceOnHugePages := a.Flags&(vmHuge|vmNoHuge) != 0 && b.Flags&(vmHuge|vmNoHuge) == 0
+	return a.File == b.File && a.Base == b.Base && a.wasWritten() == b.wasWritten() && !losesAdviceOnHugePages &&
+		(a.Flags^b.Flags)&^a.changeable() == 0
+}
+
+// changeable leaves out the advice for a file's area, whose place anonymous memory may be holding.
+func (a *area) changeable() uint64 {
+	if a.hasFile() {
+		return vmChangeable &^ vmAdvice
+	}
+	return vmChangeable
+}
 
 // areaKind carries the mappings of memory. Both ends work out the same changes from the same two lists.
 type areaKind struct {
@@ -215,22 +237,24 @@ func changeAreas(t *Standby, changes []areaChange) error {
 	if slices.ContainsFunc(changes, func(c areaChange) bool { return c.Flags&vmKey != 0 }) {
 		t.keys.takeAll(t.stub)
 	}
+	var anonymous []area
 	for _, c := range changes {
 		switch {
 		case c.verb == unmap:
 			t.stub.add(unix.SYS_MUNMAP, c.Start, c.Size())
 		case c.verb == reprotect:
+			advise(t, c.area, c.oldFlags)
 			protect(t, c.area)
 		case c.hasFile():
 			t.mapped.holdPlace(t, c.area)
 		default:
-			mapArea(t, c.area, noFile)
+			anonymous = append(anonymous, c.area)
 		}
 	}
-	if err := t.stub.run(t.founder); err != nil {
-		return err
+	for _, f := range familiesOf(anonymous) {
+		f.mapAfresh(t, (*area).wasWritten)
 	}
-	return joinAreas(t)
+	return t.stub.run(t.founder)
 }
 
 // areaAt returns nil if the source has none at an address.
@@ -240,19 +264,26 @@ func (t *Standby) areaAt(address uint64) *area {
 }
 
 // protect names the area's key only if the standby has keys, since a processor without them lacks that call.
-//
-// Neighbours can merge again only if they share the kernel's record of their pages, which an area takes from a writable
-// neighbour at its first write. So an area that was written before it was closed goes the same way here.
 func protect(t *Standby, a area) {
-	if a.Flags&vmWasWritten != 0 {
-		t.stub.add(unix.SYS_MPROTECT, a.Start, a.Size(), unix.PROT_READ|unix.PROT_WRITE)
-		t.stub.add(unix.SYS_MADVISE, a.Start, pageSize, unix.MADV_POPULATE_WRITE)
-	}
 	if t.keys.taken {
 		t.stub.add(unix.SYS_PKEY_MPROTECT, a.Start, a.Size(), a.Flags&vmAccess, a.Flags&vmKey>>vmKeyShift)
 		return
 	}
 	t.stub.add(unix.SYS_MPROTECT, a.Start, a.Size(), a.Flags&vmAccess)
+}
+
+// advise adds the calls that give an area its advice, where the standby has some other flags.
+func advise(t *Standby, a area, oldFlags uint64) {
+	for _, advice := range advices {
+		if oldFlags&^a.Flags&advice.flag != 0 {
+			t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), advice.clear)
+		}
+	}
+	for _, advice := range advices {
+		if a.Flags&^oldFlags&advice.flag != 0 {
+			t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), advice.set)
+		}
+	}
 }
 
 // noFile is the descriptor of anonymous memory.
@@ -274,38 +305,23 @@ func mapArea(t *Standby, a area, fd int) {
 		flags, offset = flags|unix.MAP_ANONYMOUS, 0
 	}
 	t.stub.add(unix.SYS_MMAP, a.Start, a.Size(), a.Flags&vmAccess, flags, uint64(fd), offset)
-	for flag, advice := range adviceByFlag {
-		if a.Flags&flag != 0 {
-			t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), advice)
-		}
-	}
-	if a.Flags&(vmKey|vmWasWritten) != 0 {
+	advise(t, a, 0)
+	if a.Flags&vmKey != 0 {
 		protect(t, a)
 	}
 }
 
-// joinAreas maps an anonymous area again if the pieces that it was built from have not merged, since mremap would fail
-// across them for good.
-func joinAreas(t *Standby) error {
-	records, err := peek.OfProcess[areaRecord](t.engine.areas, t.pid)
-	if err != nil {
-		return err
-	}
-	for _, a := range t.areas {
-		for len(records) > 0 && records[0].End <= a.Start {
-			records = records[1:]
-		}
-		if !a.hasFile() && len(records) > 0 && records[0].End < a.End {
-			if err := keepingPages(t, []area{a}, func(a area) { mapArea(t, a, noFile) }); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // keepingPages makes the calls that mapAfresh adds for each of some areas, and then gives them their own pages back.
 func keepingPages(t *Standby, areas []area, mapAfresh func(area)) error {
+	return keepingAllPages(t, areas, func() {
+		for _, a := range areas {
+			mapAfresh(a)
+		}
+	})
+}
+
+// keepingAllPages is keepingPages for areas that are mapped together.
+func keepingAllPages(t *Standby, areas []area, mapAfresh func()) error {
 	spans, err := ownPages(t, areas)
 	if err != nil {
 		return err
@@ -317,9 +333,7 @@ func keepingPages(t *Standby, areas []area, mapAfresh func(area)) error {
 			return err
 		}
 	}
-	for _, a := range areas {
-		mapAfresh(a)
-	}
+	mapAfresh()
 	if err := t.stub.run(t.founder); err != nil {
 		return err
 	}
@@ -363,6 +377,8 @@ const (
 type areaChange struct {
 	area
 	verb areaVerb
+	// oldFlags is set for reprotect.
+	oldFlags uint64
 }
 
 // compareAreas returns the changes that turn one list into another. Both are in order.
@@ -378,11 +394,11 @@ func compareAreas(old, next []area) (changes []areaChange) {
 		switch {
 		case is == nil && was == nil:
 		case is == nil:
-			changes = append(changes, areaChange{piece, unmap})
-		case was == nil || was.File != is.File || was.Base != is.Base || (was.Flags^is.Flags)&^vmChangeable != 0:
-			changes = append(changes, areaChange{piece, remap})
+			changes = append(changes, areaChange{area: piece, verb: unmap})
+		case was == nil || !was.canBecome(is):
+			changes = append(changes, areaChange{area: piece, verb: remap})
 		case was.Flags != is.Flags:
-			changes = append(changes, areaChange{piece, reprotect})
+			changes = append(changes, areaChange{area: piece, verb: reprotect, oldFlags: was.Flags})
 		}
 		at = piece.End
 		if was != nil && was.End == at {

@@ -53,7 +53,7 @@ func TestChangesTurnOneListOfAreasIntoAnotherAndTouchNothingElse(t *testing.T) {
 					model[at] = a
 				case reprotect:
 					kept := model[at]
-					kept.Flags = kept.Flags&^vmAccess | a.Flags&vmAccess
+					kept.Flags = kept.Flags&^vmAccess | a.Flags&(vmAccess|vmNoHuge)
 					model[at] = kept
 				}
 			}

@@ -120,6 +120,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"mapped-locks", root},
 		{"late-locks", root},
 		{"divided-area", root},
+		{"new-divided-areas", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},
 		{"own-directory", root},

@@ -35,7 +35,8 @@ func newKinds() []namedKind {
 		{"files", new(fileKind)}, // They come before the pages, which a change to a mapped file could drop.
 		{"areas", new(areaKind)},
 		{"pages", new(pageKind)},
-		{"threads", new(threadKind)}, // The first gives up its privileges here.
+		{"merging of areas", new(mergingKind)}, // An area's first page settles what it can merge with.
+		{"threads", new(threadKind)},           // The first gives up its privileges here.
 		{"descriptors", new(descriptorKind)},
 		{"locks of mapped files", new(mappedLockKind)},
 		{"protection keys", new(keyKind)},

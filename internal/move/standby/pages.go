@@ -21,6 +21,8 @@ type pageLists struct {
 	Copied uint64
 }
 
+const hugeSize = 2 << 20
+
 // pageChunk is the most that is read or written at once. It fits a processor's second cache.
 const pageChunk = 256 << 10
 
@@ -100,7 +102,7 @@ func (k *pageKind) receive(t *Standby) error {
 // has huge pages off until its last round, or each lone page that it is given would take 2 MiB. The freeze makes none, since
 // finding one can take long.
 func makeHugePages(t *Standby, blocks []precopy.Span, upTo uint64) (rest []precopy.Span, _ error) {
-	const hugeSize, ahead = 2 << 20, 8 << 20
+	const ahead = 8 << 20
 	if len(blocks) == 0 || blocks[0].Start >= upTo || t.frozen || t.process.NoHugePages {
 		return blocks, nil
 	}

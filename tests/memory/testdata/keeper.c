@@ -464,6 +464,26 @@ static int reserved(void) {
 	return at[HALF] == 7 && mremap(at, 2 * HALF, 4 * HALF, MREMAP_MAYMOVE) != MAP_FAILED;
 }
 
+#include "../../../internal/move/standby/testdata/divided.h"
+
+// The process is too small to be copied ahead.
+static int divided_areas(void) {
+	divide_unwritten();
+	while (divided_count < 24) divide_one();
+	await_move();
+	return count_still_divided() == 0;
+}
+
+static int new_divided_areas(void) {
+	pthread_t thread;
+	memset(map_at(0, 4 << 20, RW), 7, 4 << 20);
+	divide_some();
+	only(SIGUSR1);
+	if (pthread_create(&thread, 0, keep_dividing, 0)) return 0;
+	await_move();
+	return count_still_divided() == 0;
+}
+
 static int protection_keys(void) {
 	int spare = pkey_alloc(0, 0), key = pkey_alloc(0, PKEY_DISABLE_WRITE);
 	char *at = mmap(0, 4096, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -1019,6 +1039,8 @@ int main(int count, char **words) {
 	HABIT(threads_timer);
 	HABIT(narrowed);
 	HABIT(reserved);
+	HABIT(divided_areas);
+	HABIT(new_divided_areas);
 	HABIT(protection_keys);
 	HABIT(tile_permission);
 	HABIT(ghosts);

@@ -118,21 +118,22 @@ const smallestRun = 64 << 10
 // largestReserve keeps such room as V8's sandbox from filling the arena.
 const largestReserve = 64 << 30
 
-// stageable returns the runs of adjacent areas that can be copied ahead.
+// stageable returns the runs of adjacent areas that can be copied ahead. A run includes the closed areas that touch it, since
+// an area from the arena can never merge with one that CRIU has mapped, and mremap would then fail across the two.
 func stageable(areas []area) set {
-	var spans []Span
+	var all, open set
 	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&(executable|mayBeShared) == executable }) // which CRIU writes to for a moment
-	is := func(i int, access areaFlags) bool {
-		return i >= 0 && i < len(areas) && areas[i].anonymous() && areas[i].flags&(readable|growsDown|shadowStack|droppable) == access && i != firstCode
-	}
 	for i, a := range areas {
-		// Room that an area may yet grow into must come from the arena too, or the two could never merge again.
-		reserved := is(i, 0) && a.flags&(writable|executable) == 0 && a.Size() >= smallestRun && a.Size() <= largestReserve
-		if is(i, readable) || reserved && (is(i-1, readable) && areas[i-1].End == a.Start || is(i+1, readable) && areas[i+1].Start == a.End) {
-			spans = append(spans, a.Span)
+		switch {
+		case !a.anonymous() || a.flags&(growsDown|shadowStack|droppable) != 0 || i == firstCode:
+		case a.flags&readable != 0:
+			all.add(a.Span)
+			open.add(a.Span)
+		case a.flags&executable == 0 && a.Size() <= largestReserve:
+			all.add(a.Span)
 		}
 	}
-	return slices.DeleteFunc(setOf(spans...), func(run Span) bool { return run.Size() < smallestRun })
+	return slices.DeleteFunc(all, func(run Span) bool { return run.Size() < smallestRun || len(overlapping(open, run)) == 0 })
 }
 
 // describe returns what CRIU needs of a stopped process's smaps, in which some areas are hidden. Each is

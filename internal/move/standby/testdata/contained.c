@@ -265,6 +265,14 @@ static void divided_area(void) {
 	}
 }
 
+#include "divided.h"
+
+static void new_divided_areas(void) {
+	divide_some();
+	CHECK(!pthread_create(&(pthread_t){0}, 0, keep_dividing, 0));
+	FOR_EACH_QUESTION CHECK(count_still_divided() == 0);
+}
+
 static long now(void) {
 	struct timespec t;
 	clock_gettime(CLOCK_MONOTONIC, &t);
@@ -507,6 +515,7 @@ int main(int argc, char **argv) {
 	KIND(dropped_pages);
 	KIND(direct_reads);
 	KIND(divided_area);
+	KIND(new_divided_areas);
 	KIND(timed_waits);
 	KIND(clock_reader);
 	KIND(sleeping_threads);
