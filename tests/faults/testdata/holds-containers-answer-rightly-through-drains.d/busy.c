@@ -1,4 +1,4 @@
-// A server of one process whose threads each do one thing without pause, and check it as they go. The arguments name those things.
+// A server whose threads each do one thing without pause, and check it as they go. The arguments name those things.
 // On port 7 it answers each line with the next number, or with what has gone wrong. Port 8 echoes.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -31,12 +31,14 @@
 enum { PAGE = 4096, RW = PROT_READ | PROT_WRITE, ANONYMOUS = MAP_PRIVATE | MAP_ANONYMOUS, MS = 1000000 };
 
 static char fault[300];
+static pid_t server;
 static atomic_long count;
 static __thread const char *activity = "server";
 static __thread atomic_long *progress;
 
 #define fail(format, ...) do { \
 	if (!fault[0]) snprintf(fault, sizeof fault, "%s, line %d: " format " (errno %d)", activity, __LINE__, ##__VA_ARGS__, errno); \
+	if (getpid() != server) symlink(fault, "/data/fault"); \
 	for (;;) pause(); \
 } while (0)
 #define need(condition) do { if (!(condition)) fail("%s", #condition); } while (0)
@@ -572,12 +574,16 @@ static void output(void) {
 	for (long n = 0; step(2000); n++) need(dprintf(1, "line %ld\n", n) > 0);
 }
 
+#include "family.c"
+#include "kinds.c"
+
 static struct { const char *name; void (*run)(void); atomic_long progress; } activities[] = {
 	{"memory", memory}, {"heap", heap}, {"growing-file", growing_file}, {"replaced-file", replaced_file}, {"direct-reads", direct_reads},
 	{"files", files}, {"threads", threads}, {"signals", signals}, {"timed-waits", timed_waits}, {"timerfd", timerfd}, {"alarms", alarms},
 	{"events", events}, {"loopback", loopback}, {"dialing", dialing}, {"settings", settings}, {"registers", registers},
 	{"children", children}, {"output", output}, {"renamed-file", renamed_file}, {"tmpfs-file", tmpfs_file},
 	{"large-areas", large_areas}, {"divided-area", divided_area}, {"clock", clocks}, {"pairs", pairs}, {"unaccepted", unaccepted}, {"stacks", stacks}, {"processors", processors},
+	FAMILY_ACTIVITIES, KIND_ACTIVITIES,
 };
 enum { ACTIVITIES = sizeof activities / sizeof *activities };
 
@@ -600,6 +606,7 @@ static void *answer(long fd) {
 				usleep(10000);
 			}
 		}
+		readlink("/data/fault", fault, sizeof fault - 1); // which another process has left
 		write_all(fd, text, fault[0] ? sprintf(text, "%s\n", fault) : sprintf(text, "%ld\n", ++count));
 	}
 	close(fd);
@@ -615,6 +622,7 @@ int main(int argc, char **argv) {
 	sigemptyset(&set), sigaddset(&set, SIGALRM), sigprocmask(SIG_BLOCK, &set, 0);
 	signal(SIGPIPE, SIG_IGN);
 	srandom(now());
+	server = getpid();
 	if (chdir("/data")) return 1;
 	detach(accept_echoes, listener(8));
 	for (int a = 1; a < argc; a++)
