@@ -163,3 +163,75 @@ func TestADrainNamesWhatOutstaysItsDeadline(t *testing.T) {
 		s.expect(s.stats.ColdStops == 2, "%d tasks were stopped", s.stats.ColdStops)
 	})
 }
+
+func TestADrainNeverSaysThatAHostWithRoomHasNone(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		directOnce(t, seed, small, func(s stage) {
+			s.measure(func(addr.ID) wire.Assessment { return wire.Assessment{Size: memory(100), TargetExtra: memory(10)} }, 0, 0, 0, 410)
+			s.startMany(s.a, 4)
+			d := s.drainA(state.StartDrain{})
+			s.demand(10*time.Second, "every task to leave", func() bool {
+				if open := s.leader().core.Machine.Drain(d.command.Key()); open != nil {
+					for _, id := range s.leader().core.Machine.TasksOn(s.leader().core.Machine.HostNamed(s.a.name)) {
+						s.expect(!open.Task(id).NoTarget, "task %v is said to have no target", id)
+					}
+				}
+				return len(s.a.copies) == 0
+			})
+		})
+	}
+}
+
+func TestOneSlowMoveDoesNotSendARacksTasksToOneTarget(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.measure(func(addr.ID) wire.Assessment { return wire.Assessment{Size: memory(1)} }, 999, 999, 999, 999)
+		s.habitOf = func(id addr.ID) habit {
+			if id == 20 {
+				return habit{freeze: 50 * ms, restore: 4 * time.Second}
+			}
+			return habit{freeze: 50 * ms, restore: 50 * ms}
+		}
+		s.startMany(s.a, 100)
+		s.startMany(s.b, 100)
+		var both state.StartDrain
+		both.Hosts = []string{s.a.name, s.b.name}
+		d := s.startDrain(&both, ignore)
+		s.demand(time.Minute, "every task to leave", func() bool { return len(s.a.copies)+len(s.b.copies) == 0 })
+		s.drained(d, state.Committed)
+		s.expect(min(len(s.c.copies), len(s.d.copies)) >= 90, "the targets have %d and %d tasks", len(s.c.copies), len(s.d.copies))
+	})
+}
+
+func TestADrainAwaitsItsSurveyOnlyIfThatDecidesWhatStartsFirst(t *testing.T) {
+	const large, late = 300 << 20, 500 * ms
+	for name, row := range map[string]struct {
+		size  uint64
+		plan  bool
+		waits bool
+	}{
+		"small tasks": {size: 1},
+		"large tasks": {size: large, waits: true},
+		"a plan":      {size: 1, plan: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				s.measure(func(addr.ID) wire.Assessment { return wire.Assessment{Size: memory(row.size)} }, 9*large, 9*large, 9*large, 9*large)
+				tasks, op := s.startMany(s.a, 3), state.StartDrain{}
+				if row.plan {
+					op.Steps = []state.Step{{Task: tasks[0].id, Order: 1}}
+				}
+				answered := s.now + late
+				s.filters = append(s.filters, func(_ *packet, m wire.Message) bool {
+					check, isCheck := m.(*wire.Check)
+					return !isCheck || check.Task != tasks[2].id || s.now > answered
+				})
+				d := s.drainA(op)
+				s.run(late - ms)
+				moved := s.stats.Changes[feed.TaskMoved]
+				s.expect((moved == 0) == row.waits, "%d tasks have moved before the survey's end", moved)
+				s.drained(d, state.Committed)
+			})
+		})
+	}
+}

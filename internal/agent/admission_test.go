@@ -110,3 +110,31 @@ func TestAHardWriterTakesTheNextTurnToFreeze(t *testing.T) {
 		t.Errorf("they froze in the order %v, want %v", c.froze, want)
 	}
 }
+
+func TestCoresBoundTheArrivalsThatATargetPrepares(t *testing.T) {
+	for cores, want := range map[int]int{1: 2, 3: 3} {
+		c := newCopiers(t)
+		c.cores = handoff.Cores{All: cores}
+		c.converge = func(addr.ID) time.Duration { return time.Second }
+		for i := range 12 {
+			c.move(addr.ID(100+i), mib, []addr.Locator{hostA, hostC}[i%2], hostB)
+		}
+		if got := c.most(t, 12, func() int { return len(c.copying) }); got != want {
+			t.Errorf("with %d cores, %d tasks were copied at once, want %d", cores, got, want)
+		}
+	}
+}
+
+func TestArrivalsThatHangLetOthersIn(t *testing.T) {
+	c := newCopiers(t)
+	c.cores = handoff.Cores{All: 1}
+	c.converge = func(id addr.ID) time.Duration { return map[addr.ID]time.Duration{100: time.Hour, 101: time.Hour}[id] }
+	c.move(100, mib, hostA, hostB)
+	c.move(101, mib, hostA, hostB)
+	c.run(time.Second)
+	c.move(102, mib, hostC, hostB)
+	c.run(11 * time.Second)
+	if !c.runsOn(hostB, 102) {
+		t.Error("the third task has not arrived")
+	}
+}

@@ -34,6 +34,9 @@ const (
 	spareShare = 2
 	// copiesAhead bounds what the small preparations have yet to send. More would only share the link, and so grow stale.
 	copiesAhead uint64 = 2 * largeCopy
+	// An arrival counts against its target's cores for arrivalCounts at most. One that takes longer waits for something else,
+	// such as its source or a slow link, and must not keep others out.
+	arrivalCounts = 10 * time.Second
 )
 
 func (k *Keeper) cores(now time.Time) Cores {
@@ -72,6 +75,21 @@ func (k *Keeper) preparationLimit(now time.Time, mv *move) int {
 		return min(max(open+1, fewestPreparations), mostPreparations)
 	}
 	return fewestPreparations
+}
+
+// lacksCores reports whether a small live arrival must wait for others. A target prepares one for each core. Sources know nothing
+// of each other, so only the target can keep many of them from taking the cores that its tasks need.
+func (k *Keeper) lacksCores(now time.Time, mv *move) bool {
+	if mv.in == nil || mv.cold || slices.Contains(k.link.in, mv) { // The link's shares bound the large ones.
+		return false
+	}
+	arriving := 0
+	for _, other := range k.moves {
+		if expecting <= other.phase && other.phase <= restored && !other.cold && now.Sub(other.in.admittedAt) < arrivalCounts {
+			arriving++
+		}
+	}
+	return arriving >= max(k.cores(now).All, fewestPreparations)
 }
 
 // unsentAhead returns what the moves that count as preparing have yet to send of their first copies.

@@ -80,6 +80,7 @@
 //
 //   - A source freezes one at a time for a standby. For CRIU it freezes two if it has eight cores. So does a target for either.
 //   - Two prepare at once. Up to eight do while half the cores are idle, and they have under 512 MiB left to send.
+//   - A target prepares one small arrival for each of its cores, and at least two. Further ones wait as if for room.
 //   - A freeze or preparation that hangs lets another in after 2 s.
 //   - The largest copies start first, and the task that sends most while it waits freezes first.
 //

@@ -45,6 +45,7 @@ func (k *Keeper) reserve(now time.Time, mv *move, need wire.Resources) {
 // reserved takes a move on from this host's admission.
 func (k *Keeper) reserved(now time.Time, mv *move) {
 	if mv.in != nil {
+		mv.in.admittedAt = now
 		k.prepareIn(now, mv)
 		k.answerSoon(now, mv)
 		return
@@ -87,19 +88,24 @@ func (k *Keeper) measure(now time.Time) {
 		if k.stopped {
 			return
 		}
-		m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free}
-		if !r.freed.Equal(freed) { // It may lack a task that has arrived meanwhile, and that the leader no longer counts itself.
-			m.Free = free.Minus(held)
+		if r.freed.Equal(freed) {
+			k.tellRoom(now, free)
+		} else { // It may or may not count a task that has arrived meanwhile, so the leader gets the next.
 			k.timers.Set(&r.poll, now)
-		}
-		if k.describeCopies(m) {
-			k.timers.Advance(&r.poll, now.Add(roomReportEvery))
-		}
-		if r.told = k.reporter.leader; r.told != 0 {
-			k.cfg.Sender.Send(k.reporter.leader, m)
 		}
 		k.admitWanting(now, free.Minus(held), err)
 	})
+}
+
+func (k *Keeper) tellRoom(now time.Time, free wire.Resources) {
+	r := &k.room
+	m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free}
+	if k.describeCopies(m) {
+		k.timers.Advance(&r.poll, now.Add(roomReportEvery))
+	}
+	if r.told = k.reporter.leader; r.told != 0 {
+		k.cfg.Sender.Send(k.reporter.leader, m)
+	}
 }
 
 // admitWanting lets a small move pass a large one, since its leaving may make the room.
@@ -111,11 +117,14 @@ func (k *Keeper) admitWanting(now time.Time, free wire.Resources, failure error)
 	for _, mv := range wanting {
 		switch {
 		case mv.phase != reserving && mv.phase != admitting:
-		case free.Holds(mv.need):
+		case !free.Holds(mv.need):
+			short = append(short, mv)
+		case k.lacksCores(now, mv):
+			mv.needSince = now
+			k.awaitRoom(now, mv)
+		default:
 			free, mv.task.reserved, r.holders = free.Minus(mv.need), mv.need, append(r.holders, mv.task)
 			k.reserved(now, mv)
-		default:
-			short = append(short, mv)
 		}
 	}
 	for _, mv := range short {
@@ -141,7 +150,7 @@ func (r *room) mayGrow(now time.Time) bool {
 
 func (k *Keeper) awaitRoom(now time.Time, mv *move) {
 	k.room.wanting = append(k.room.wanting, mv)
-	k.timers.Set(&k.room.poll, now.Add(roomPoll))
+	k.timers.Advance(&k.room.poll, now.Add(roomPoll))
 	if mv.out != nil {
 		k.hold(now, mv)
 	} else if !mv.in.short {

@@ -214,6 +214,14 @@ func (k *Keeper) startPreparing(now time.Time) {
 	k.awaitTurn(now)
 }
 
+// resumePreparation counts a small move that gave up its turn while it waited for its target. It goes on whatever the limit,
+// since the target now keeps room for it, but later moves wait for it.
+func (k *Keeper) resumePreparation(now time.Time, mv *move) {
+	if q := &k.turns; mv.out.preparation == nil && !mv.cold && !mv.large() {
+		mv.out.preparation, q.lastPreparation = q.preparing.Begin(now), now
+	}
+}
+
 // endPreparation is for one that has not finished.
 func (k *Keeper) endPreparation(now time.Time, mv *move) {
 	if mv.out.preparation != nil {

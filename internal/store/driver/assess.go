@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -12,7 +13,8 @@ import (
 // This file decides how each of a drain's tasks goes: to which host, and live or cold.
 
 const (
-	// A drain waits up to surveyFor to hear of all its tasks, so that they can start in the plan's order.
+	// A drain whose tasks must start in some order waits up to surveyFor to hear of them all. Any other starts each task as
+	// soon as it has heard of that one.
 	surveyFor = time.Second
 	// A task that is offered again is assessed again, if it was last that long ago.
 	assessmentLife = 5 * time.Second
@@ -28,6 +30,7 @@ type survey struct {
 	assessed    map[addr.ID]*assessed
 	unanswered  int
 	surveyEnds  time.Time
+	inOrder     bool // the plan gives some task an order, or some task is large
 	allowedCold bool // as of the last replan
 }
 
@@ -56,6 +59,7 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 	r.unanswered++
 	r.Check(r.now, on.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, _ error) {
 		a.Assessment, a.at = reply.Assessment, now
+		r.inOrder = r.inOrder || a.Size.Bytes() > schedule.LargeTask
 		if r.unanswered--; !r.ended {
 			a.hurried = r.outOfTime(now, r.source(on.ID), a)
 			r.offer(task)
@@ -90,7 +94,9 @@ func (r *drainer) known(task addr.ID) *assessed {
 	return unmeasured
 }
 
-func (r *drainer) surveying() bool { return r.unanswered > 0 && r.now.Before(r.surveyEnds) }
+func (r *drainer) surveying() bool {
+	return r.inOrder && r.unanswered > 0 && r.now.Before(r.surveyEnds)
+}
 
 // goesCold reports whether a task's next move is cold.
 func (r *drainer) goesCold(t state.DrainTask, a *assessed) bool {

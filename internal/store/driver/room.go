@@ -22,6 +22,8 @@ type hostRoom struct {
 	kind        string // of the tasks that it measures
 	free        wire.Resources
 	promised    wire.Resources
+	// estimated says that free may be too low, since spendPromise has changed it after the host's last report.
+	estimated bool
 	hostCopies
 }
 
@@ -50,7 +52,7 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 		return
 	}
 	if room := l.roomOf(h); room != nil {
-		room.free = m.Free
+		room.free, room.estimated = m.Free, false
 		l.hearCopies(now, h, room, m)
 		return
 	}
@@ -61,11 +63,11 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 	}
 }
 
-// spendPromise counts a task that has arrived against its host, whose last report may be from before that. The host measures
-// again as the move ends, which corrects a task that is counted twice.
+// spendPromise counts a task that has arrived against its host, whose last report may be from before that. If that report
+// was from after, the task is counted twice until the next.
 func (l *leader) spendPromise(task addr.ID) {
 	if p, ok := l.promises[task]; ok {
-		p.to.free = p.to.free.Minus(p.size)
+		p.to.free, p.to.estimated = p.to.free.Minus(p.size), true
 	}
 }
 
@@ -98,7 +100,7 @@ func (r *drainer) placeUnsized(now time.Time, t state.DrainTask, beside state.Ho
 }
 
 // place returns the best target that has room for a need. With none, lack says why, unless room is not the reason.
-// wait says that moves which are still open may be.
+// wait says that moves which are still open may be, or that a host must first measure again.
 func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (to *state.Host, lack string, wait bool) {
 	// A host that has failed the task may have no other disk for its files, and must not use up its tries meanwhile.
 	needAt := func(h *state.Host) wire.Resources {
@@ -115,6 +117,10 @@ func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (
 		return to, "", false
 	}
 	if best(func(room *hostRoom, _ wire.Resources) bool { return room.promised != wire.Resources{} }) != nil {
+		return nil, "", true
+	}
+	if unsure := best(func(room *hostRoom, _ wire.Resources) bool { return room.estimated }); unsure != nil {
+		r.check(now, unsure) // which has it measure again
 		return nil, "", true
 	}
 	if first, _ := r.m.Target(r.drain, t); first != nil {

@@ -24,9 +24,9 @@ type Candidate struct {
 	void  bool         // a later candidate stands for the task
 }
 
-// A drain lasts until its largest task has gone, so those of over largeTask bytes start first, by size. The others only
-// differ by chance, and keep their sources' turns.
-const largeTask = 256 << 20
+// LargeTask is the size in bytes above which tasks start first, by size, since a drain lasts until its largest task has gone.
+// The others only differ by chance, and keep their sources' turns.
+const LargeTask = 256 << 20
 
 // A line is a heap of candidates, with the next to start first.
 type line []*Candidate
@@ -42,7 +42,7 @@ func (q line) Less(i, j int) bool {
 		return a.Unpaced
 	case a.Order != b.Order:
 		return a.Order < b.Order
-	case a.Bytes != b.Bytes && max(a.Bytes, b.Bytes) > largeTask:
+	case a.Bytes != b.Bytes && max(a.Bytes, b.Bytes) > LargeTask:
 		return a.Bytes > b.Bytes
 	case a.round != b.round:
 		return a.round < b.round

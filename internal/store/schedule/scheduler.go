@@ -123,7 +123,7 @@ func (s *Scheduler) countLogging(start *Start, n int) {
 	if start.drain == nil {
 		return
 	}
-	s.choose(start.Target, n)
+	s.choose(start, n)
 	for _, g := range []*Gate{&start.drain.parallel, &start.Source.Gate, start.Group} {
 		if g != nil {
 			g.logging += n

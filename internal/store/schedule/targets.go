@@ -16,6 +16,10 @@ const (
 	slowBy     = 4
 	slowAbove  = 50 * time.Millisecond
 	slowBurden = 1 << 10
+	// A task that has a size takes a core of its target for much of its move, so it counts as sizedWeight tasks of a crowd.
+	// Its move's length says little of the target, since it follows the task's size and the source's queue. So a slow one counts
+	// as only one more crowd, or else a single long move could leave the rest of a drain to the other targets.
+	sizedWeight, slowSizedBurden = 2, 1
 
 	// averagedOver is about how many moves an average is taken over.
 	averagedOver = 64
@@ -31,6 +35,9 @@ type targets struct {
 type target struct {
 	chosen    int      // starts on their way through the log, which its load does not show yet
 	receiving []*Start // oldest first
+	sized     int      // those of either whose tasks have a size
+	// slowness is the burden of its last slow move, until slowUntil.
+	slowness  int
 	slowUntil time.Time
 }
 
@@ -66,11 +73,22 @@ func (ts *targets) target(id state.HostID) *target {
 	return ts.byHost[id]
 }
 
-func (ts *targets) choose(id state.HostID, n int) { ts.target(id).chosen += n }
+func (ts *targets) choose(start *Start, n int) {
+	t := ts.target(start.Target)
+	t.chosen += n
+	t.countSized(start, n)
+}
+
+func (t *target) countSized(start *Start, n int) {
+	if start.Bytes > 0 {
+		t.sized += n
+	}
+}
 
 func (ts *targets) expect(start *Start, mv *state.Move) {
 	t := ts.target(mv.To)
 	start.Target, t.receiving, ts.expected[mv.ID] = mv.To, append(t.receiving, start), start
+	t.countSized(start, 1)
 	start.drain.handoffs++
 }
 
@@ -83,6 +101,7 @@ func (ts *targets) Ended(move addr.Revision) {
 	delete(ts.expected, move)
 	t := ts.byHost[start.Target]
 	t.receiving = slices.DeleteFunc(t.receiving, func(other *Start) bool { return other == start })
+	t.countSized(start, -1)
 	start.drain.handoffs--
 }
 
@@ -93,8 +112,9 @@ func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Durati
 		return
 	}
 	took := now.Sub(start.began)
-	if ts.isSlow(now, start) {
-		ts.byHost[start.Target].slowUntil = now.Add(slowBy * took)
+	if slowness := ts.slowness(now, start); slowness > 0 {
+		t := ts.byHost[start.Target]
+		t.slowness, t.slowUntil = slowness, now.Add(slowBy*took)
 	}
 	c := ts.kinds[start.Kind]
 	switch {
@@ -113,13 +133,20 @@ func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Durati
 	}
 }
 
-func (ts *targets) isSlow(now time.Time, start *Start) bool {
+// slowness returns what the length of a move so far counts against its target.
+func (ts *targets) slowness(now time.Time, start *Start) int {
 	took := now.Sub(start.began)
 	if took < slowAbove {
-		return false
+		return 0
 	}
-	c := ts.kinds[start.Kind]
-	return c != nil && took > slowBy*c.typical
+	switch c := ts.kinds[start.Kind]; {
+	case c == nil || took <= slowBy*c.typical:
+		return 0
+	case start.Bytes > 0:
+		return slowSizedBurden
+	default:
+		return slowBurden
+	}
 }
 
 // Burden returns what counts against a host as a target, beside its load.
@@ -128,11 +155,15 @@ func (ts *targets) Burden(now time.Time, host state.HostID) state.Burden {
 		return state.Burden{}
 	}
 	t := ts.byHost[host]
-	burden := state.Burden{Coming: t.chosen, Busy: (t.chosen + len(t.receiving)) / crowd}
-	if now.Before(t.slowUntil) || (len(t.receiving) > 0 && ts.isSlow(now, t.receiving[0])) {
-		burden.Busy += slowBurden
+	slowness := 0
+	if now.Before(t.slowUntil) {
+		slowness = t.slowness
 	}
-	return burden
+	if len(t.receiving) > 0 {
+		slowness = max(slowness, ts.slowness(now, t.receiving[0]))
+	}
+	awaited := t.chosen + len(t.receiving) + (sizedWeight-1)*t.sized
+	return state.Burden{Coming: t.chosen, Busy: awaited/crowd + slowness}
 }
 
 // cost returns how long a move of some kind keeps its hosts from their tasks. That is its freeze, less the round trip in
