@@ -18,6 +18,9 @@ type File struct {
 	use uint64
 }
 
+// IsTCP reports whether the file is such a socket.
+func (f *File) IsTCP() bool { return f.isTCP }
+
 // Files returns the descriptors, in rising order. A snapshot that has been decoded has none.
 func (s *Snapshot) Files() []File { return s.files }
 

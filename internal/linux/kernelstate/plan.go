@@ -11,8 +11,11 @@ type plan struct {
 	process, thread, area, descriptor, given, watch *layout
 	pids                                            pidReader
 
-	task struct{ leader, pid, flags, files, ioContext place }
-	vma  struct{ start, end place }
+	task struct {
+		leader, pid, flags, files, ioContext place
+		owned                                [len(ownedMembers)]place
+	}
+	vma  struct{ start, end, flags, file place }
 	file struct{ inode, private, mode, sock place }
 	fds  struct{ table, capacity, files, closeOnExec place }
 	item struct{ node, left, right, file, descriptor, events, data, ready place }
@@ -31,6 +34,10 @@ func newPlan(c *compiler) (*plan, error) {
 	p.task.leader, p.task.pid, p.task.files = task.member("group_leader"), task.member("thread_pid"), task.member("files")
 	p.task.flags, p.task.ioContext = task.member("flags"), task.member("io_context")
 	p.vma.start, p.vma.end = vma.member("vm_start"), vma.member("vm_end")
+	p.vma.flags, p.vma.file = vma.member("vm_flags"), vma.member("vm_file")
+	for i, name := range ownedMembers {
+		p.task.owned[i] = task.member(name)
+	}
 	p.file.inode, p.file.private = file.member("f_inode"), file.member("private_data")
 	p.file.mode, p.file.sock = s.of("inode").member("i_mode"), s.of("socket").member("sk")
 	p.fds.table, p.fds.capacity = s.of("files_struct").member("fdt"), fds.member("max_fds")
@@ -60,6 +67,9 @@ func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
 	w.earlier = nil // Watches are not met in order.
 	for _, set := range w.epolls {
 		p.writeWatches(w, set)
+	}
+	if w.options.NotesShares {
+		p.noteShares(w)
 	}
 	for i := 1; i < len(w.out.entries); i++ {
 		if w.out.entries[i-1].key.compare(w.out.entries[i].key) >= 0 {
@@ -136,6 +146,9 @@ func (p *plan) writeAreas(w *walker, areas []uint64) {
 		w.memory.prefetch(batch, p.area.size)
 		for _, area := range batch {
 			w.entry(Key{Area, w.value(area, p.vma.start), w.value(area, p.vma.end)}, p.area, area)
+			if w.options.NotesShares {
+				p.noteSharedArea(w, area)
+			}
 		}
 	}
 }

@@ -135,6 +135,8 @@ type Options struct {
 	// Contained says that a runtime has made the process's namespaces. Which of them its parent shares is then not compared,
 	// since a runtime's helpers come and go.
 	Contained bool
+	// NotesShares asks for [Snapshot.Shares].
+	NotesShares bool
 }
 
 // Take fills a snapshot, reusing its memory. pid is in the caller's PID namespace. A snapshot of a running process is

@@ -14,6 +14,7 @@ type Snapshot struct {
 	obstacles  []Difference
 	files      []File
 	watches    []EpollWatch
+	shares     []Share
 }
 
 // Obstacles returns what makes the process unequal to any other, such as an undeclared pointer. A dry run needs no

@@ -10,7 +10,7 @@ import (
 var signalTable = table{
 	name: "signal_struct",
 	rules: []rule{
-		exceptBits("flags", always(0x2|0x10|0x20), "SIGNAL_STOP_CONTINUED and SIGNAL_CLD_* are news for the parent, which does not move."),
+		exceptBits("flags", always(0x2|0x10|0x20), "SIGNAL_STOP_CONTINUED and SIGNAL_CLD_* are news for the parent, whose snapshot has them if it moves."),
 		derived("group", "pids", "The process knows its group by number.", pidAt("pids", 2)),
 		derived("session", "", "The process knows its session by number.", pidAt("pids", 3)),
 		derived("timers", "posix_timers ignored_posix_timers", "Each POSIX timer is compared. The second list has some of them again.", posixTimers),
@@ -19,7 +19,7 @@ var signalTable = table{
 		carried("cputimer posix_cputimers", "They have the deadlines of timers of processor time, which starts again on a new host."),
 		ignored("live nr_threads quick_threads thread_head", "They follow from the threads, each of which has an entry."),
 		ignored("curr_target", "It only spreads signals among threads that are all willing to take them."),
-		ignored("has_child_subreaper", "It is a fact about the process's ancestors, which do not move."),
+		ignored("has_child_subreaper", "It follows from the process's ancestors, which are compared themselves or do not move."),
 		ignored("multiprocess exec_step", "They last for a part of one call."),
 		ignored("autogroup tick_dep_mask prog_cpu_slot", "They are the scheduler's working state."),
 		ignored("utime stime cutime cstime gtime cgtime prev_cputime nvcsw nivcsw cnvcsw cnivcsw min_flt maj_flt cmin_flt cmaj_flt "+

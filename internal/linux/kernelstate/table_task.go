@@ -18,6 +18,7 @@ var taskTable = table{
 		ignored("set_child_tid", "It is used once, as the thread starts."),
 		ignored("pid tgid thread_pid", "They are the host's ids. The thread's own is its entry's key."),
 		ignored("real_parent", "The process's entry has it."),
+		derived("children", "children", "A child that runs has a snapshot of its own. Of a zombie, all is here that a wait or /proc tells.", children),
 		ignored("real_fs", "It is the same as fs, except while the kernel borrows another for a call."),
 
 		exceptBits("flags", always(passingTaskFlags), "Those bits record the thread's past, or last for a part of one call."),

@@ -137,20 +137,20 @@ func (l *leavingContainer) check(tree Tree) error {
 	if err := l.checkOneTree(tree); err != nil {
 		return err
 	}
-	return l.checkInput()
+	return tree.eachProcess(func(pid int, _ status) error { return l.checkInput(pid) })
 }
 
 // checkInput fails if the container has input that would be left behind. Under containerd that need not have ended, since
 // the target's has not.
-func (l *leavingContainer) checkInput() error {
-	name, _ := nameOf(descriptor{pid: l.root}.link()) // The engine keeps the target's only in this place.
+func (l *leavingContainer) checkInput(pid int) error {
+	name, _ := nameOf(descriptor{pid: pid}.link()) // The engine keeps the target's only in this place.
 	if name == "" || name != l.input() {
 		return nil
 	}
 	if l.noted.Engine == transit.Containerd {
-		return borrow(l.root, 0, checkNothingWaits)
+		return borrow(pid, 0, checkNothingWaits)
 	}
-	return borrow(l.root, 0, checkRead)
+	return borrow(pid, 0, checkRead)
 }
 
 func (l *leavingContainer) close() { l.surroundings.close() }

@@ -17,7 +17,7 @@ import (
 	"perch.example/perch/mover"
 )
 
-// This file has the source's half of a move by standbys. Each tree is one process, with two streams: the engine's own, and
+// This file has the source's half of a move by standbys. Each tree has two streams: the engine's own, and
 // one for its surroundings, which are all that it sees and that neither the engine nor a carrier takes.
 
 func standbyStream(tree Tree) string      { return carrierPrefix + "standby-" + tree.Name }
@@ -42,7 +42,7 @@ type standbySource interface {
 type standbyDeparture struct {
 	workload standbySource
 	options  standby.SourceOptions
-	source   *standby.Source
+	source   *standby.SourceTree
 	// out is where the source writes, which is another stream in each part of the move.
 	out struct{ io.Writer }
 }
@@ -59,7 +59,7 @@ func planDeparture(host standbyHost, tree Tree) (*standbyDeparture, error) {
 		return nil, err
 	}
 	d := &standbyDeparture{workload: workload}
-	d.options = standby.SourceOptions{Streams: workload.streams(), AdmitConnection: admitConnection, BeforeRepair: workload.hold}
+	d.options = standby.SourceOptions{Streams: workload.streams(), AdmitConnection: admitConnection, BeforeRepair: workload.hold, Alone: true}
 	_, d.options.Contained = host.(*Container)
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
@@ -191,15 +191,13 @@ func (d *standbyDeparture) stop(tree *Tree) error {
 		if err := d.source.Stop(); err != nil {
 			return err
 		}
-		s, err := readStatus(tree.Root)
-		if err != nil {
+		if err := tree.settleAs(d.source.Stopped()); err != nil {
 			return err
 		}
-		tree.still = []process{{pid: tree.Root, status: s}} // The engine refuses one that has a child.
 		if tree.databases == nil {
 			return nil
 		}
-		err = tree.databases.update(*tree, true)
+		err := tree.databases.update(*tree, true)
 		_, unconnected := errors.AsType[mover.Obstacle](err)
 		if try == tries || !unconnected && !errors.Is(err, sqlite.ErrBusy) {
 			return err

@@ -36,7 +36,7 @@ type standbyArrival struct {
 	in       *relay
 	// ended is closed once the engine has given a standby or a failure.
 	ended   chan struct{}
-	standby *standby.Standby
+	standby *standby.StandbyTree
 	failure error
 	pid     int
 	// pending counts the streams of the freeze that must be applied before the standby's last areas.
@@ -192,11 +192,7 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 		return a.failure
 	}
 	stamp.At("target: restored")
-	ids := map[int]int{}
-	for process := range a.databases.Records {
-		ids[process] = a.pid
-	}
-	if err := a.databases.translate(ids); err != nil {
+	if err := a.databases.translate(a.standby.PIDs()); err != nil {
 		return err
 	}
 	if err := a.workload.hold(); err != nil {

@@ -185,6 +185,19 @@ func (t *Tree) settle() error {
 	})
 }
 
+// settleAs is settle for processes that are known already, with parents first.
+func (t *Tree) settleAs(pids []int) error {
+	t.still = make([]process, 0, len(pids))
+	for _, pid := range slices.Backward(pids) {
+		s, err := readStatus(pid)
+		if err != nil {
+			return err
+		}
+		t.still = append(t.still, process{pid: pid, status: s})
+	}
+	return nil
+}
+
 func (t Tree) eachProcess(visit func(pid int, s status) error) error {
 	if t.still == nil {
 		return eachProcess(t.Root, visit)

@@ -22,11 +22,11 @@ const (
 
 // Converge makes rounds until the next would be short. It slows a process whose rounds do not shrink, and refuses one
 // for which that does not help. Freeze should follow at once.
-func (s *Source) Converge(ctx context.Context) error {
+func (s *SourceTree) Converge(ctx context.Context) error {
 	var percent atomic.Int64
 	var throttle sync.WaitGroup
 	throttling, stop := context.WithCancel(ctx)
-	throttle.Go(func() { s.writes.Throttle(throttling, &percent) })
+	throttle.Go(func() { s.Throttle(throttling, &percent) })
 	defer throttle.Wait()
 	defer stop()
 	var previous uint64

@@ -108,6 +108,18 @@ type descriptorKind struct {
 func (k *descriptorKind) send(s *Source) error     { return k.sender.send(s) }
 func (k *descriptorKind) receive(t *Standby) error { return k.receiver.receive(t) }
 
+// fillKind and watchKind are the later parts of its work at the target.
+type (
+	fillKind  struct{}
+	watchKind struct{}
+)
+
+func (fillKind) send(*Source) error       { return nil }
+func (fillKind) receive(t *Standby) error { return t.descriptors.fill(t) }
+
+func (watchKind) send(*Source) error       { return nil }
+func (watchKind) receive(t *Standby) error { return t.descriptors.watch(t) }
+
 // A descriptorMessage is applied in the order of its fields.
 type descriptorMessage struct {
 	// Samples has an empty file of each type in the first round, since gob takes long over a type that is new to it.
@@ -117,7 +129,10 @@ type descriptorMessage struct {
 	IsObserved  bool
 	Closed      []int
 	Descriptors []descriptor
+	Taken       []takenDescriptor
 	Renewals    []renewal
+	// Guests are those of Descriptors that are only for other processes to take.
+	Guests []int
 	// Watches has the bytes of some watchCalls.
 	Watches []byte
 }

@@ -16,11 +16,14 @@ import (
 type descriptorReceiver struct {
 	tableSize uint64
 	table     *descriptorTable
+	// message is this round's.
+	message descriptorMessage
 }
 
 func (k *descriptorReceiver) receive(t *Standby) error {
-	var m descriptorMessage
-	if err := t.get(&m); err != nil {
+	t.descriptors, k.message = k, descriptorMessage{}
+	m := &k.message
+	if err := t.get(m); err != nil {
 		return err
 	}
 	if k.table == nil {
@@ -33,11 +36,31 @@ func (k *descriptorReceiver) receive(t *Standby) error {
 	if err := k.close(t, m.Closed); err != nil {
 		return err
 	}
-	if err := k.open(t, m.Descriptors); err != nil {
+	return k.open(t, m.Descriptors)
+}
+
+// fill first takes the files that other processes have made, since to close a descriptor drops its file's POSIX locks.
+func (k *descriptorReceiver) fill(t *Standby) error {
+	m := &k.message
+	if err := k.take(t, m.Taken); err != nil {
 		return err
 	}
-	if err := fillFiles(t, &m); err != nil {
+	if t.frozen {
+		closeLackingStreams(t)
+	}
+	if err := fillFiles(t, m); err != nil {
 		return err
+	}
+	if len(t.tree.all) == 1 { // Its calls can wait for the watches'.
+		return nil
+	}
+	return t.stub.run(t.pid)
+}
+
+func (k *descriptorReceiver) watch(t *Standby) error {
+	m := &k.message
+	for _, fd := range m.Guests {
+		t.stub.add(unix.SYS_CLOSE, uint64(fd))
 	}
 	for _, call := range fromBytes[watchCall](m.Watches) {
 		call.add(t.stub)
@@ -73,9 +96,6 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 		}
 		k.table.add(d)
 		t.changed[d.FD] = true
-	}
-	if t.frozen {
-		closeLackingStreams(t.stub, all)
 	}
 	return t.stub.run(caller)
 }

@@ -19,6 +19,8 @@ type sentDescriptor struct {
 	isEarly, isKept bool
 	isConnection    bool
 	hasSameEvents   bool
+	// isTaken says that another process of the tree makes its file.
+	isTaken bool
 	// version is what the source's was just before it was read. isExact says that the copy has all of that.
 	version kernelstate.Version
 	isExact bool
@@ -92,6 +94,9 @@ func (k *descriptorSender) addChanges(s *Source) (err error) {
 		}
 		files = files[1:]
 	}
+	if err := k.addGuests(s); err != nil {
+		return err
+	}
 	if err := checkPipes(s, k.pipes); err != nil {
 		return err
 	}
@@ -148,6 +153,10 @@ func (k *descriptorSender) close(fd int) {
 // add brings one descriptor up to date.
 func (k *descriptorSender) add(s *Source, f *kernelstate.File, version kernelstate.Version) error {
 	sent := &k.sent[f.FD]
+	if made, isOthers := s.othersFile(f); isOthers {
+		k.take(s, f, made)
+		return nil
+	}
 	sent.isKept = sent.isEarly
 	if sent.isExact && sent.version == version {
 		return nil

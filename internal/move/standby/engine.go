@@ -22,6 +22,7 @@ import (
 // concurrent use.
 type Engine struct {
 	process, threads, areas, files, oneFile, contexts *ebpf.Program
+	kin, parents                                      *ebpf.Program
 	probe                                             *hidden.Probe
 	states                                            *kernelstate.Reader
 	// level is the depth of the caller's PID namespace.
@@ -53,6 +54,12 @@ func (e *Engine) load() (err error) {
 		return err
 	}
 	if e.threads, err = loadIterator[threadRecord](b, overThreads); err != nil {
+		return err
+	}
+	if e.kin, err = loadIterator[kinRecord](b, overThreads); err != nil {
+		return err
+	}
+	if e.parents, err = loadIterator[parentRecord](b, overThreads); err != nil {
 		return err
 	}
 	if e.areas, err = loadIterator[areaRecord](b, overAreas); err != nil {
@@ -124,6 +131,7 @@ func (e *Engine) calibrate() error {
 // Close frees the engine, once its moves have ended.
 func (e *Engine) Close() error {
 	err := errors.Join(e.process.Close(), e.threads.Close(), e.areas.Close(), e.files.Close(), e.oneFile.Close(), e.contexts.Close())
+	err = errors.Join(err, e.kin.Close(), e.parents.Close())
 	if e.probe != nil {
 		err = errors.Join(err, e.probe.Close())
 	}

@@ -79,6 +79,9 @@ func (p *watchPlan) addAll(wanted []kernelstate.EpollWatch) error {
 }
 
 func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
+	if p.descriptors.at(wanted[0].Set).isTaken { // Its maker adds the watches.
+		return nil
+	}
 	var last []kernelstate.EpollWatch
 	var takesEvents bool
 	for i, w := range wanted {

@@ -41,13 +41,11 @@ func (*givenStream) open(_ *descriptorTable, d *descriptor) int { return d.FD }
 func (*givenStream) fill(*Standby, *descriptor) error { return nil }
 
 // closeLackingStreams adds the calls that close those of the first descriptors that the source has closed.
-func closeLackingStreams(s *stub, all []descriptor) {
+func closeLackingStreams(t *Standby) {
 	for fd := range streamCount {
-		if len(all) > 0 && all[0].FD == fd {
-			all = all[1:]
-			continue
+		if !t.changed[fd] {
+			t.stub.add(unix.SYS_CLOSE, uint64(fd))
 		}
-		s.add(unix.SYS_CLOSE, uint64(fd))
 	}
 }
 

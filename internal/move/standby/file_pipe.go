@@ -48,7 +48,7 @@ func checkPipes(s *Source, records []fileRecord) error {
 			given[r.Address] = true
 		}
 		if claimsPipe(r) && !given[r.Address] && uint64(len(files[r.Inode])) != r.Pipe.Files {
-			return refuse("descriptor %d is a pipe with an end in another process", r.FD)
+			return refuse("descriptor %d is a pipe with an end outside the task", r.FD)
 		}
 	}
 	return nil

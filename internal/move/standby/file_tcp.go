@@ -38,10 +38,11 @@ type socketRecord struct {
 	Connection connectionRecord
 	Options    optionRecord
 
-	Steering     uint64 `kernel:"private_data>socket:sk.sk_reuseport_cb.prog"`
-	UnixName     uint64 `kernel:"private_data>socket:sk>unix_sock:addr"`
-	UnixPeerName uint64 `kernel:"private_data>socket:sk>unix_sock:peer>unix_sock:addr"`
-	UnixPeerFile uint64 `kernel:"private_data>socket:sk>unix_sock:peer.sk_socket.file"`
+	Steering      uint64 `kernel:"private_data>socket:sk.sk_reuseport_cb.prog"`
+	UnixName      uint64 `kernel:"private_data>socket:sk>unix_sock:addr"`
+	UnixPeerName  uint64 `kernel:"private_data>socket:sk>unix_sock:peer>unix_sock:addr"`
+	UnixPeerMaker uint64 `kernel:"private_data>socket:sk.sk_peer_pid"`
+	UnixPeerFile  uint64 `kernel:"private_data>socket:sk>unix_sock:peer.sk_socket.file"`
 }
 
 // An endsRecord is in the network's order of bytes.

@@ -39,8 +39,8 @@ func claimsPairEnd(r *fileRecord) bool {
 func (e *pairEnd) read(s *Source, r *fileRecord) error {
 	socket := &r.Socket
 	*e = pairEnd{Type: socket.Type, Shutdown: socket.Shutdown, File: r.Address, Peer: socket.UnixPeerFile}
-	if e.Peer != 0 && s.descriptorOf(e.Peer) == noFile {
-		return refuse("descriptor %d is a socket whose other end is in another process", r.FD)
+	if e.Peer != 0 && !s.treeHas(e.Peer) {
+		return refuse("descriptor %d is a socket whose other end is outside the task", r.FD)
 	}
 	if socket.Queued == 0 {
 		return nil

@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,6 +19,42 @@ type kind interface {
 	receive(*Standby) error
 }
 
+// A treeKind is a kind of state that lies between processes. A move has one value of it at either end, and no process is at work
+// while that is called. It writes to the first process's stream.
+type treeKind interface {
+	sendAll(*SourceTree) error
+	receiveAll(*StandbyTree) error
+}
+
+// ofTree puts one in the list of kinds. Every process finishes the kinds before it first.
+type ofTree struct {
+	kind
+	treeKind
+}
+
+// together is a treeKind that only does that.
+type together struct{}
+
+func (together) sendAll(*SourceTree) error     { return nil }
+func (together) receiveAll(*StandbyTree) error { return nil }
+
+// ofRoot is for a kind that is the same in every process, and is carried with the first.
+type ofRoot struct{ kind }
+
+func (k ofRoot) send(s *Source) error {
+	if s.parent != nil {
+		return nil
+	}
+	return k.kind.send(s)
+}
+
+func (k ofRoot) receive(t *Standby) error {
+	if t.parent != nil {
+		return nil
+	}
+	return k.kind.receive(t)
+}
+
 type namedKind struct {
 	name string
 	kind
@@ -28,7 +65,7 @@ func newKinds() []namedKind {
 	return []namedKind{
 		{"kernel state", new(observerKind)}, // It only starts a snapshot, which takes a while.
 		{"survey", new(surveyKind)},
-		{"clocks", new(leadKind)},
+		{"clocks", ofRoot{new(leadKind)}},
 		{"process", new(processKind)},  // It is early, since the others use its record.
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
 		{"threads", new(endedKind)},
@@ -37,17 +74,51 @@ func newKinds() []namedKind {
 		{"pages", new(pageKind)},
 		{"merging of areas", new(mergingKind)}, // An area's first page settles what it can merge with.
 		{"threads", new(threadKind)},           // The first gives up its privileges here.
+		{"children", ofTree{treeKind: new(birthKind)}},
+		{"children", ofTree{treeKind: new(kinshipKind)}},
+		{"descriptors", ofTree{treeKind: new(holderKind)}},
 		{"descriptors", new(descriptorKind)},
+		{"descriptors", ofTree{treeKind: together{}}}, // No process binds an address until every other has closed its old sockets.
+		{"descriptors", new(fillKind)},
+		{"descriptors", ofTree{treeKind: together{}}}, // A watch must not see its file being filled.
+		{"descriptors", new(watchKind)},
 		{"locks of mapped files", new(mappedLockKind)},
 		{"protection keys", new(keyKind)},
 		{"limits", new(limitKind)}, // They follow descriptors, which may lie above a limit that was lowered.
 		{"first thread", new(leaderKind)},
+		{"ids", ofTree{treeKind: new(nextIDKind)}},
+		{"children", new(orphanKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"alarms", new(alarmKind)},
 		{"registers", new(registerKind)}, // This takes the stub away, so no later kind can make calls.
-		{"clocks", new(clockKind)},
+		{"clocks", ofRoot{new(clockKind)}},
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.
+		{"kernel state", ofTree{treeKind: new(relationKind)}},
 	}
+}
+
+// A stage is kinds that all processes go through at once, and then some of the whole tree's.
+type stage struct{ kinds, treeKinds []namedKind }
+
+func newStages() (all []stage) {
+	for _, k := range newKinds() {
+		_, isOfTree := k.kind.(ofTree)
+		if len(all) == 0 || !isOfTree && all[len(all)-1].treeKinds != nil {
+			all = append(all, stage{})
+		}
+		last := &all[len(all)-1]
+		if isOfTree {
+			last.treeKinds = append(last.treeKinds, k)
+		} else {
+			last.kinds = append(last.kinds, k)
+		}
+	}
+	return all
+}
+
+// finish is eachKind for the tree's kinds.
+func (s stage) finish(end string, f func(treeKind) error) error {
+	return eachKind(s.treeKinds, end, func(k kind) error { return f(k.(ofTree).treeKind) })
 }
 
 // eachKind runs one end's half of a round. end names that for the time line of a freeze, and is otherwise empty.
@@ -73,8 +144,16 @@ func ifFrozen(frozen bool, end string) string {
 // inKind says in which kind an error arose.
 func inKind(name string, err error) error {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		refusal.Kind = name
+		refusal.Kind = cmp.Or(refusal.Kind, name) // A birth runs other kinds.
 		return err
 	}
 	return fmt.Errorf("carry the task's %s: %w", name, err)
+}
+
+// inProcess says in which child an error arose.
+func inProcess(name string, err error) error {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return &Refusal{cmp.Or(refusal.Kind, "children"), "in " + name + ", " + refusal.What}
+	}
+	return fmt.Errorf("%s: %w", name, err)
 }

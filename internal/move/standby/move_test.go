@@ -67,7 +67,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{"posix-timer", "0", "POSIX timer"},
 		{kind: "alarm", shows: "0"},
 		{"inotify", "0", "inotify"},
-		{"child", "0", "has a child"},
+		{kind: "child", shows: "0"},
 		{"shared-memory", "0", "no path leads to /dev/zero"},
 		{"deleted-file", "0", "gone is deleted"},
 		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
@@ -149,7 +149,7 @@ func TestTheWitnessFindsWhatNoKindLists(t *testing.T) {
 		kind, member string
 		inRounds     bool
 	}{
-		{"subreaper", "process.signal.is_child_subreaper", true},
+		{"early-kill", "thread[1].flags", true},
 		{"own-host-name", "thread[1].nsproxy.uts_ns", true},
 		{"semaphore-undo", "thread[1].semaphore_undo", true},
 		{"owners-signal", "fd[4].f_owner", false},

@@ -17,14 +17,14 @@ var errProcessor = errors.New("this host cannot use standbys: they need x86-64")
 // These are described where they are implemented.
 type (
 	Engine        struct{}
-	Source        struct{}
-	Standby       struct{}
+	SourceTree    struct{}
+	StandbyTree   struct{}
 	Identity      struct{ Program string }
 	SourceOptions struct {
-		Streams         [3]string
-		Contained       bool
-		AdmitConnection func(local, remote netip.AddrPort) error
-		BeforeRepair    func() error
+		Streams          [3]string
+		Contained, Alone bool
+		AdmitConnection  func(local, remote netip.AddrPort) error
+		BeforeRepair     func() error
 	}
 	TargetOptions struct {
 		Launch     func(Identity) (int, error)
@@ -34,18 +34,22 @@ type (
 
 func Open() (*Engine, error) { return nil, errProcessor }
 
-func (*Engine) Check(int, SourceOptions) error                           { return errProcessor }
-func (*Engine) NewSource(int, io.Writer, SourceOptions) (*Source, error) { return nil, errProcessor }
-func (*Engine) Receive(io.Reader, TargetOptions) (*Standby, error)       { return nil, errProcessor }
+func (*Engine) Check(int, SourceOptions) error { return errProcessor }
+func (*Engine) NewSource(int, io.Writer, SourceOptions) (*SourceTree, error) {
+	return nil, errProcessor
+}
+func (*Engine) Receive(io.Reader, TargetOptions) (*StandbyTree, error) { return nil, errProcessor }
 
-func (*Source) Round() (uint64, error)                  { return 0, errProcessor }
-func (*Source) Throttle(context.Context, *atomic.Int64) {}
-func (*Source) Stop() error                             { return errProcessor }
-func (*Source) Thaw()                                   {}
-func (*Source) Freeze() error                           { return errProcessor }
-func (*Source) Close()                                  {}
+func (*SourceTree) Round() (uint64, error)                  { return 0, errProcessor }
+func (*SourceTree) Throttle(context.Context, *atomic.Int64) {}
+func (*SourceTree) Stop() error                             { return errProcessor }
+func (*SourceTree) Stopped() []int                          { return nil }
+func (*SourceTree) Thaw()                                   {}
+func (*SourceTree) Freeze() error                           { return errProcessor }
+func (*SourceTree) Close()                                  {}
 
-func (*Standby) Release() error { return errProcessor }
-func (*Standby) Discard() error { return errProcessor }
+func (*StandbyTree) PIDs() map[int]int { return nil }
+func (*StandbyTree) Release() error    { return errProcessor }
+func (*StandbyTree) Discard() error    { return errProcessor }
 
 func (Identity) ClockOffsets() (string, error) { return "", errProcessor }

@@ -27,6 +27,9 @@ const hugeSize = 2 << 20
 const pageChunk = 256 << 10
 
 func (k *pageKind) send(s *Source) error {
+	if s.tree.isTrial {
+		return nil
+	}
 	changes, err := s.writes.Scan(s.private, s.emptied, s.frozen)
 	if err != nil {
 		return refuseUntracked(err)

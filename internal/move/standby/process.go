@@ -29,7 +29,10 @@ type processRecord struct {
 	OOMFloor       uint64 `kernel:"signal.oom_score_adj_min"`
 	Membarrier     uint64 `kernel:"mm.membarrier_state|"`
 	ProtectionKeys uint64 `kernel:"mm.context.pkey_allocation_map|"`
-	TableSize      uint64 `kernel:"files.fdt.max_fds"`
+	IsSubreaper    uint64 `kernel:"(bit)signal>signal_struct:is_child_subreaper"`
+	// NextID is where its PID namespace will look for a free id.
+	NextID    uint64 `kernel:"nsproxy.pid_ns_for_children.idr.idr_next"`
+	TableSize uint64 `kernel:"files.fdt.max_fds"`
 	// Before Linux 6.13 the timers are in a circular list, whose head points to itself if it is empty.
 	Timer        uint64 `kernel:"signal.posix_timers.first|"`
 	OldTimer     uint64 `kernel:"signal.posix_timers.next|"`
@@ -79,7 +82,7 @@ type processState struct {
 	Fixed                       processFixed
 	Layout                      memoryLayout
 	Umask, Dumpable, DumpFilter uint64
-	NoHugePages                 bool
+	NoHugePages, IsSubreaper    bool
 	OOMScore, OOMFloor          int16
 	// Membarrier has the commands that the process has registered with, and ProtectionKeys a bit for each key.
 	Membarrier, ProtectionKeys uint64
@@ -91,7 +94,7 @@ type processState struct {
 func (r *processRecord) state(pid int) (p processState, err error) {
 	p = processState{
 		Fixed: r.Fixed, Layout: r.Layout, Umask: r.Umask, Dumpable: r.Dumpable & dumpableBits, NoHugePages: r.MemoryFlags&noHugePages != 0,
-		OOMScore: int16(r.OOMScore), OOMFloor: int16(r.OOMFloor),
+		IsSubreaper: r.IsSubreaper != 0, OOMScore: int16(r.OOMScore), OOMFloor: int16(r.OOMFloor),
 		Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
 		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
 		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | passingMemoryFlags),

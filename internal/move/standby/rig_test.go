@@ -263,7 +263,7 @@ func (k *task) move() error {
 	}()
 	from, to := socketPair()
 	agents := &pipeline{from: from, to: to}
-	var standby *Standby
+	var standby *StandbyTree
 	received := make(chan error)
 	k.target.Launch = k.launcher(other.namespace)
 	go func() {
@@ -327,15 +327,37 @@ func (k *task) move() error {
 	return nil
 }
 
+// processesOf returns the caller's id for each process of a tree but its zombies, by its own.
+func (k *task) processesOf(root int) map[int]int {
+	f := lineage{engine: k.engine, root: root, holds: map[int]*hold{}}
+	defer f.close()
+	found, _, err := f.walk(false)
+	check(err)
+	all := map[int]int{}
+	for _, r := range found {
+		if !r.kin.isZombie() {
+			all[r.id()] = r.pid
+		}
+	}
+	return all
+}
+
 // compareMemory compares every byte that the two stopped copies can read, but for the kernel's fields of rseq areas.
 func (k *task) compareMemory(standby int) {
-	files := [2]*os.File{must(os.Open(procPath(k.pid, "mem"))), must(os.Open(procPath(standby, "mem")))}
+	copies := k.processesOf(standby)
+	for id, pid := range k.processesOf(k.pid) {
+		k.compareProcess(pid, copies[id])
+	}
+}
+
+func (k *task) compareProcess(source, standby int) {
+	files := [2]*os.File{must(os.Open(procPath(source, "mem"))), must(os.Open(procPath(standby, "mem")))}
 	defer files[0].Close()
 	defer files[1].Close()
-	threads := must(k.engine.listThreads(k.pid))
+	threads := must(k.engine.listThreads(source))
 	const rseqFields, chunk = 32, 1 << 20
 	contents := [2][]byte{make([]byte, chunk), make([]byte, chunk)}
-	for _, r := range must(peek.OfProcess[areaRecord](k.engine.areas, k.pid)) {
+	for _, r := range must(peek.OfProcess[areaRecord](k.engine.areas, source)) {
 		if r.isKernels() || r.Flags&vmAccess == 0 && r.OwnPages == 0 {
 			continue
 		}

@@ -104,3 +104,11 @@ func (all rseqAreas) mend(t *Standby, spans []precopy.Span) error {
 	}
 	return nil
 }
+
+// noteRun is for a thread that has made calls, and may have done so on another processor. The first has no area until the freeze.
+func (all rseqAreas) noteRun(t *Standby, r rseq) error {
+	if i := all.from(r.Address); i < len(all) && all[i].address == r.Address {
+		return all[i].read(t, &all[i].own)
+	}
+	return nil
+}

@@ -13,29 +13,30 @@ import (
 const signalSetSize = 8
 
 // handlerKind carries the actions for signals.
-type handlerKind struct {
-	set *[64][4]uint64
-}
+type handlerKind struct{}
 
-func (*handlerKind) send(s *Source) error {
+// A signalAction is the kernel's struct sigaction. The zero value is the default action.
+type signalAction = [4]uint64
+
+func (handlerKind) send(s *Source) error {
 	if s.process.Handlers[unix.SIGTRAP-1][0] == trace.Ignore {
 		return refuse("it ignores SIGTRAP, with which the stub ends")
 	}
 	return s.put(&s.process.Handlers)
 }
 
-func (k *handlerKind) receive(t *Standby) error {
-	wanted := new([64][4]uint64)
+func (handlerKind) receive(t *Standby) error {
+	wanted := new([64]signalAction)
 	if err := t.get(wanted); err != nil {
 		return err
 	}
 	for i := range wanted {
 		signal := unix.Signal(i + 1)
-		if signal != unix.SIGKILL && signal != unix.SIGSTOP && (k.set == nil || k.set[i] != wanted[i]) {
+		if signal != unix.SIGKILL && signal != unix.SIGSTOP && (t.handlers == nil || t.handlers[i] != wanted[i]) {
 			t.stub.add(unix.SYS_RT_SIGACTION, uint64(signal), t.stub.place(bytesOf(&wanted[i])), 0, signalSetSize)
 		}
 	}
-	k.set = wanted
+	t.handlers = wanted
 	return t.stub.run(t.pid)
 }
 

@@ -3,17 +3,14 @@
 package standby
 
 import (
-	"bufio"
 	"encoding/gob"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/kernelstate"
 )
 
 // An Identity is what a standby must have from its start.
@@ -38,16 +35,27 @@ type TargetOptions struct {
 	AwaitFiles func() error
 }
 
-// A Standby is the stopped copy of a process. It is killed if its mover ends before Release.
+// A Standby is the stopped copy of one process.
 type Standby struct {
 	engine  *Engine
 	options TargetOptions
-	pid     int
-	pidfd   int
-	memory  *os.File
-	stub    *stub
-	stream  *bufio.Reader
-	decoder *gob.Decoder
+	tree    *StandbyTree
+	// tracer and parent are nil for the first process. parentTID is the caller's id for the thread whose child it is.
+	tracer    *tracer
+	parent    *Standby
+	parentTID int
+	pid       int
+	pidfd     int
+	memory    *os.File
+	stub      *stub
+	stages    []stage
+	stream    *inlet
+	decoder   *gob.Decoder
+	// failure has left a child unfinished, at the time failedAt. The move goes on if its source soon ends.
+	failure  error
+	failedAt time.Time
+	// hasLostChild says that a SIGCHLD of the mover's making may wait for it.
+	hasLostChild bool
 	// tids has the caller's id for each thread, by the thread's own.
 	tids map[int]int
 	// fresh is the first thread as it was launched, and credentials are those that it has now.
@@ -61,132 +69,110 @@ type Standby struct {
 	// connections are the descriptors that would tell their peers of a close, and changed those that the last round with an
 	// observation has made or renewed.
 	connections, changed map[int]bool
-	// decision takes whether to release it, and outcome gives the result.
-	decision chan bool
-	outcome  chan error
 
 	// The rest is what the source is like, as each kind has left it for the later ones.
-	frozen  bool
-	ownPID  int
-	process processState
-	threads map[int]*standbyThread
-	rseqs   rseqAreas
-	areas   []area
-	mapped  targetFiles
-	keys    protectionKeys
+	frozen      bool
+	ownPID      int
+	process     processState
+	threads     map[int]*standbyThread
+	rseqs       rseqAreas
+	areas       []area
+	mapped      targetFiles
+	keys        protectionKeys
+	handlers    *[64]signalAction
+	descriptors *descriptorReceiver
+	// snapshot is the witness's last.
+	snapshot *kernelstate.Snapshot
 }
 
-// Receive builds a standby from what a [Source] writes, and returns once it equals the frozen process. The caller must
-// hold its packets until Release. After an error nothing is left of it. Closing from ends a Receive that waits.
-func (e *Engine) Receive(from io.Reader, options TargetOptions) (*Standby, error) {
+func (tree *StandbyTree) newStandby(parent *Standby) *Standby {
 	t := &Standby{
-		engine: e, options: options, pidfd: -1, stream: bufio.NewReaderSize(from, streamBuffer),
-		connections: map[int]bool{}, changed: map[int]bool{}, decision: make(chan bool), outcome: make(chan error),
+		engine: tree.engine, options: tree.options, tree: tree, parent: parent, pidfd: -1, stages: newStages(), stream: &inlet{link: tree.link},
+		connections: map[int]bool{}, changed: map[int]bool{},
+	}
+	if parent != nil {
+		t.tracer = startTracer()
 	}
 	t.decoder = gob.NewDecoder(t.stream)
-	go func() { t.outcome <- spare.Thread(t.serve) }()
-	if err := <-t.outcome; err != nil {
-		return nil, err
-	}
-	return t, nil
-}
-
-// serve is the whole life of the standby's tracer.
-func (t *Standby) serve() error {
-	defer t.close()
-	if err := t.build(); err != nil {
-		return errors.Join(err, t.kill())
-	}
-	t.outcome <- nil
-	if release := <-t.decision; !release {
-		return t.kill()
-	}
-	var failure error
-	for _, tid := range t.tids {
-		// A thread that has been let go may already have ended the process.
-		if err := unix.PtraceDetach(tid); !errors.Is(err, unix.ESRCH) {
-			failure = errors.Join(failure, err)
-		}
-	}
-	return failure
+	return t
 }
 
 func (t *Standby) get(value any) error { return t.decoder.Decode(value) }
 
-func (t *Standby) build() error {
-	var p preface
-	if err := t.get(&p); err != nil {
-		return fmt.Errorf("read the preface: %w", err)
-	}
-	if p.Format != format {
-		return &Refusal{"stream", fmt.Sprintf("it has format %d, and this host reads %d", p.Format, format)}
-	}
-	if err := t.start(p); err != nil {
-		return inKind("program", err)
-	}
-	kinds := newKinds()
-	for !t.frozen {
-		var header roundHeader
-		if err := t.get(&header); err != nil {
-			return fmt.Errorf("read a round: %w", err)
-		}
-		t.frozen = header.Frozen
-		if err := eachKind(kinds, ifFrozen(t.frozen, "given"), func(k kind) error { return k.receive(t) }); err != nil {
-			return err
-		}
-	}
-	return nil
+func (t *Standby) runStage(stage int) error {
+	return eachKind(t.stages[stage].kinds, ifFrozen(t.frozen && t.parent == nil, "given"), func(k kind) error { return k.receive(t) })
 }
 
-// start launches the program, and leaves it nothing but its vDSO, its standard streams and the stub.
-func (t *Standby) start(p preface) (err error) {
+// launch starts the first process.
+func (t *Standby) launch(p preface) error {
 	pid, err := t.options.Launch(p.Identity)
 	if err != nil {
 		return err
 	}
-	t.pid, t.founder, t.ownPID, t.tids = pid, pid, p.PID, map[int]int{p.PID: pid}
-	if err := awaitStop(pid, unix.SIGTRAP); err != nil {
+	t.pid = pid
+	if err := takeHold(pid, unix.SIGTRAP); err != nil {
 		return err
 	}
-	if err := unix.PtraceSetOptions(pid, unix.PTRACE_O_EXITKILL|unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
-		return os.NewSyscallError("ptrace", err)
+	return t.empty(p.VDSO)
+}
+
+// takeHold waits for the first stop of a process that the calling thread has begun to trace.
+func takeHold(pid int, signal unix.Signal) error {
+	if err := awaitStop(pid, signal); err != nil {
+		return err
 	}
-	if t.pidfd, err = unix.PidfdOpen(pid, 0); err != nil {
+	return os.NewSyscallError("ptrace", unix.PtraceSetOptions(pid, unix.PTRACE_O_EXITKILL|unix.PTRACE_O_SUSPEND_SECCOMP))
+}
+
+// open is for a process that has the memory which it will keep.
+func (t *Standby) open() (err error) {
+	t.founder, t.tids = t.pid, map[int]int{t.ownPID: t.pid}
+	if t.pidfd, err = unix.PidfdOpen(t.pid, 0); err != nil {
 		return os.NewSyscallError("pidfd_open", err)
 	}
-	if t.memory, err = os.OpenFile(procPath(pid, "mem"), os.O_RDWR, 0); err != nil {
+	t.memory, err = os.OpenFile(procPath(t.pid, "mem"), os.O_RDWR, 0)
+	return err
+}
+
+// empty leaves a program that has just been started nothing but its vDSO, its standard streams and the stub.
+func (t *Standby) empty(source vdso) error {
+	if err := t.open(); err != nil {
 		return err
 	}
-	own, instruction, err := readVDSO(pid)
+	own, instruction, err := readVDSO(t.pid)
 	if err != nil {
 		return err
 	}
-	if err := own.canStandFor(p.VDSO); err != nil {
+	if err := own.canStandFor(source); err != nil {
 		return err
 	}
-	if err := own.copyDetour(t.memory, p.VDSO); err != nil {
+	if err := own.copyDetour(t.memory, source); err != nil {
 		return err
 	}
-	if t.stub, err = newStub(pid, t.pidfd, instruction); err != nil {
+	if t.stub, err = newStub(t.pid, t.pidfd, instruction); err != nil {
 		return err
 	}
 	own.move(t.stub, parkAddress)
 	t.stub.add(unix.SYS_MUNMAP, 0, reserved.Start)
 	t.stub.add(unix.SYS_MUNMAP, reserved.End, highestAddress-reserved.End)
-	own.move(t.stub, p.VDSO.Start)
+	own.move(t.stub, source.Start)
 	fillStreams(t.stub)
 	// A launcher in Go, as runc is, may leave its own preemption pending across its exec. Setting the default action drops that.
 	t.stub.add(unix.SYS_RT_SIGACTION, uint64(unix.SIGURG), t.stub.place(bytesOf(new([4]uint64))), 0, signalSetSize)
-	return t.stub.run(pid)
+	return t.stub.run(t.pid)
+}
+
+// silenceAll comes before kill.
+func (t *Standby) silenceAll() {
+	for fd := range t.connections {
+		_ = t.silence(fd) // If this fails, the standby has already gone.
+	}
 }
 
 // kill collects the threads in any order, since the last of a namespace waits for the others.
 func (t *Standby) kill() error {
 	if t.pid == 0 {
 		return nil
-	}
-	for fd := range t.connections {
-		_ = t.silence(fd) // If this fails, the standby has already gone.
 	}
 	forgetRobustLists(t)
 	if err := unix.Kill(t.pid, unix.SIGKILL); err != nil {
@@ -204,25 +190,23 @@ func (t *Standby) kill() error {
 	}
 }
 
+func (t *Standby) release() (failure error) {
+	for _, tid := range t.tids {
+		// A thread that has been let go may already have ended the process.
+		if err := unix.PtraceDetach(tid); !errors.Is(err, unix.ESRCH) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
 func (t *Standby) close() {
 	_ = t.memory.Close() // It may never have been opened.
 	closeDescriptor(t.pidfd)
 	if t.stub != nil {
 		t.stub.close()
 	}
-}
-
-// PID returns the caller's id for the standby.
-func (t *Standby) PID() int { return t.pid }
-
-// Release lets the standby run. Exactly one call of Release or Discard must follow Receive.
-func (t *Standby) Release() error {
-	t.decision <- true
-	return <-t.outcome
-}
-
-// Discard kills the standby, which sends nothing to its peers as it ends.
-func (t *Standby) Discard() error {
-	t.decision <- false
-	return <-t.outcome
+	if t.tracer != nil {
+		t.tracer.end()
+	}
 }

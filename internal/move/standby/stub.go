@@ -24,13 +24,21 @@ var stubCode = []byte{
 	0xcc, // end: int3
 }
 
+// forkCode makes a call that starts a process. The caller then stops. The child waits for its own tracer, and gives up after a minute.
+var forkCode = []byte{
+	0x0f, 0x05, 0x48, 0x85, 0xc0, 0x75, 0x17, // syscall; test rax, rax; jnz end
+	0xb8, unix.SYS_POLL, 0, 0, 0, 0x31, 0xff, 0x31, 0xf6, 0xba, 0x60, 0xea, 0, 0, 0x0f, 0x05, // poll(0, 0, 60000)
+	0xb8, unix.SYS_EXIT, 0, 0, 0, 0x0f, 0x05, // exit(0)
+	0xcc, // end: int3
+}
+
 const (
 	pageSize       = 4096
 	highestAddress = 1<<47 - pageSize
 	// The stub lies above what V8 and Go choose at random, and below what the kernel does. The vDSO passes through parkAddress.
 	stubAddress, stubSize, parkAddress = 0x6a5a_0000_0000, 64 << 20, stubAddress + stubSize
 	// These are offsets in the stub.
-	stubInstruction, stubList, stubData = 39, pageSize, 48 << 20
+	stubInstruction, stubFork, stubList, stubData = 39, 64, pageSize, 48 << 20
 	// stubMask blocks all but the signal with which the stub ends, since the kernel would reset a blocked one's handler.
 	stubMask = math.MaxUint64 &^ (1 << (unix.SIGTRAP - 1))
 )
@@ -43,8 +51,8 @@ type listedCall struct {
 	result int64
 }
 
-// anyResult accepts every result that is not an error.
-const anyResult = -1
+// anyResult accepts every result that is not an error, and anyOutcome an error too.
+const anyResult, anyOutcome = -1, -2
 
 // A stub has a standby's threads make many system calls at one stop. Its list is in memory that the mover shares.
 type stub struct {
@@ -60,7 +68,7 @@ type stub struct {
 	regs     unix.PtraceRegs
 }
 
-// newStub takes the address of an instruction that makes a system call.
+// newStub takes the address of an instruction that makes a system call. In a fork, it replaces the stub of the forker.
 func newStub(pid, pidfd int, instruction uint64) (*stub, error) {
 	s := new(stub)
 	if err := errors.Join(unix.PtraceGetRegs(pid, &s.regs), trace.Thread(pid).SetMask(stubMask)); err != nil {
@@ -82,13 +90,14 @@ func newStub(pid, pidfd int, instruction uint64) (*stub, error) {
 		return nil, err
 	}
 	copy(s.shared, stubCode)
+	copy(s.shared[stubFork:], forkCode)
 	s.list = unsafe.Slice((*listedCall)(unsafe.Pointer(&s.shared[stubList])), (stubData-stubList)/unsafe.Sizeof(listedCall{}))[:0]
 	const all = unix.PROT_READ | unix.PROT_WRITE | unix.PROT_EXEC
-	if _, err := s.step(pid, instruction, trace.NewCall(unix.SYS_MMAP, stubAddress, stubSize, all, unix.MAP_SHARED|unix.MAP_FIXED_NOREPLACE, fd)); err != nil {
+	if _, err := s.step(pid, instruction, trace.NewCall(unix.SYS_MMAP, stubAddress, stubSize, all, unix.MAP_SHARED|unix.MAP_FIXED, fd)); err != nil {
 		s.close()
 		return nil, err
 	}
-	s.regs.Rip, s.regs.Rsp = stubAddress, 0
+	s.regs.Rip, s.regs.Rsp = stubAddress, stubAddress+stubList-8 // No code uses the stack, which only names a fork's stub.
 	return s, nil
 }
 
@@ -102,11 +111,20 @@ func (s *stub) calling(instruction uint64, c trace.Call) unix.PtraceRegs {
 // step makes one call by a single step. The thread then stops as for a signal, so the kernel will restart whatever call
 // its next registers show.
 func (s *stub) step(tid int, instruction uint64, c trace.Call) (uint64, error) {
+	return s.callAt(tid, instruction, c, unix.PtraceSingleStep)
+}
+
+// fork has a thread make a call that starts a process, and returns the result.
+func (s *stub) fork(tid int, c trace.Call) (uint64, error) {
+	return s.callAt(tid, stubAddress+stubFork, c, func(tid int) error { return unix.PtraceCont(tid, 0) })
+}
+
+func (s *stub) callAt(tid int, instruction uint64, c trace.Call, resume func(tid int) error) (uint64, error) {
 	r := s.calling(instruction, c)
 	if err := unix.PtraceSetRegs(tid, &r); err != nil {
 		return 0, err
 	}
-	if err := unix.PtraceSingleStep(tid); err != nil {
+	if err := resume(tid); err != nil {
 		return 0, err
 	}
 	if err := awaitStop(tid, unix.SIGTRAP); err != nil {
@@ -211,18 +229,23 @@ func (s *stub) call(tid int, number uint64, args ...uint64) (uint64, error) {
 }
 
 // exit ends a thread, which first forgets the addresses that the kernel would write to.
-func (s *stub) exit(tid int) error {
+func (s *stub) exit(tid, code int) error {
 	defer s.reset()
 	s.add(unix.SYS_SET_TID_ADDRESS, 0)
 	s.add(unix.SYS_SET_ROBUST_LIST, 0, robustListSize)
-	s.add(unix.SYS_EXIT, 0)
+	s.add(unix.SYS_EXIT, uint64(code))
 	if err := s.start(tid); err != nil {
 		return err
 	}
+	return awaitEnd(tid)
+}
+
+// awaitEnd collects a thread. The end of a whole process then passes to its parent.
+func awaitEnd(tid int) error {
 	for {
 		var status unix.WaitStatus
 		_, err := unix.Wait4(tid, &status, unix.WALL, nil)
-		if err == nil && !status.Exited() {
+		if err == nil && status.Stopped() {
 			return fmt.Errorf("a thread of the standby has status %#x, and should have ended", status)
 		}
 		if !errors.Is(err, unix.EINTR) {
@@ -232,6 +255,9 @@ func (s *stub) exit(tid int) error {
 }
 
 func checkResult(c listedCall, expected int64) error {
+	if expected == anyOutcome {
+		return nil
+	}
 	if c.result < 0 {
 		return refuse("system call %d%#x failed in the standby: %v", c.Number, c.Args, unix.Errno(-c.result))
 	}

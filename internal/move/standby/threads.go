@@ -25,16 +25,18 @@ type threadRecord struct {
 	Tiles tileRecord
 
 	Address uint64 `kernel:"(address)"`
-	Level   uint64 `kernel:"thread_pid.level"`
-	// IDs has an id and its namespace for each level.
-	IDs     [mostLevels][2]uint64 `kernel:"thread_pid.numbers"`
-	Flags   uint64                `kernel:"flags"`
-	Pending uint64                `kernel:"pending.signal"`
+	threadPlace
+	Flags   uint64 `kernel:"flags"`
+	Pending uint64 `kernel:"pending.signal"`
 	// Security is the start of the security modules' data. The cast is to any structure's first member.
 	Security [8]uint64 `kernel:"real_cred.security>list_head:next"`
-	// The list of children is circular, so these are equal only if it is empty.
-	Child     uint64 `kernel:"children.next"`
-	NextChild uint64 `kernel:"children.next.next"`
+}
+
+// A threadPlace is where a thread is among the PID namespaces.
+type threadPlace struct {
+	Level uint64 `kernel:"thread_pid.level"`
+	// IDs has an id and its namespace for each level.
+	IDs [mostLevels][2]uint64 `kernel:"thread_pid.numbers"`
 }
 
 const mostLevels = 6
@@ -81,8 +83,8 @@ const (
 	exiting = 4
 )
 
-func (r *threadRecord) idAt(level uint64) int { return int(uint32(r.IDs[min(level, mostLevels-1)][0])) }
-func (r *threadRecord) ownID() int            { return r.idAt(r.Level) }
+func (p *threadPlace) idAt(level uint64) int { return int(uint32(p.IDs[min(level, mostLevels-1)][0])) }
+func (p *threadPlace) ownID() int            { return p.idAt(p.Level) }
 
 // A thread is a record as another host understands it.
 type thread struct {
@@ -156,6 +158,7 @@ func (endedKind) send(s *Source) error {
 	s.threads = sourceThreads{byID: make(map[int]*sourceThread, len(records)), byAddress: make(map[uint64]*sourceThread, len(records))}
 	for i := range records {
 		r := &records[i]
+		s.placeInTree(r, i == 0)
 		th, err := s.engine.describeThread(r)
 		if err == nil {
 			err = s.checkThread(r, &records[0])
@@ -184,6 +187,20 @@ func (endedKind) send(s *Source) error {
 	return s.put(ended)
 }
 
+// placeInTree takes from a record what means something else in a child than in the first process.
+func (s *Source) placeInTree(r *threadRecord, isFirst bool) {
+	if s.parent == nil {
+		if isFirst {
+			s.tree.givenProcessors = r.Affinity.Parents
+		}
+		return
+	}
+	r.Affinity.Parents = s.tree.givenProcessors // Those of its own parent may be that one's choice.
+	if isFirst {
+		s.deathSignal, r.Fixed.ParentDeathSignal = r.Fixed.ParentDeathSignal, 0
+	}
+}
+
 // hadMemoryOf reports whether a thread's rseq area is among this round's areas. A thread that is newer waits for the next.
 func (s *Source) hadMemoryOf(r *threadRecord) bool {
 	if r.Rseq.Address == 0 {
@@ -207,7 +224,7 @@ func (endedKind) receive(t *Standby) error {
 		if err := th.recall(); err != nil {
 			return err
 		}
-		if err := t.stub.exit(th.tid); err != nil {
+		if err := t.stub.exit(th.tid, 0); err != nil {
 			return err
 		}
 		delete(t.threads, id)
@@ -246,8 +263,6 @@ func (s *Source) checkThread(r, first *threadRecord) error {
 	switch word := s.engine.landlockWord; {
 	case r.Level >= mostLevels:
 		return refuse("it is %d PID namespaces deep", r.Level)
-	case r.Child != r.NextChild:
-		return refuse("thread %d has a child", r.ownID())
 	case word >= 0 && r.Security[word] != 0:
 		return refuse("thread %d is in a Landlock domain", r.ownID())
 	case r.Shared != first.Shared:
@@ -299,7 +314,7 @@ func changeCredentials(t *Standby, news []thread) error {
 		return nil
 	}
 	if t.founder == t.pid {
-		id := spareID(t, news)
+		id := t.tree.ids.reserve(t, news)
 		if err := cloneThreads(t, t.pid, &t.credentials, []int{id}); err != nil {
 			return err
 		}
@@ -308,16 +323,6 @@ func changeCredentials(t *Standby, news []thread) error {
 	wanted.apply(t.stub, &t.credentials)
 	t.credentials = wanted
 	return t.stub.run(t.pid)
-}
-
-// spareID returns one that no thread has, and that every host allows. If a thread takes it later, the move is refused.
-func spareID(t *Standby, news []thread) int {
-	const smallestLimit = 32768 // This is PID_MAX_DEFAULT.
-	id := smallestLimit - 1
-	for t.threads[id] != nil || slices.ContainsFunc(news, func(th thread) bool { return th.ID == id }) {
-		id--
-	}
-	return id
 }
 
 // threadLike returns the thread that should open a file again.
@@ -407,7 +412,7 @@ func (leaderKind) receive(t *Standby) error {
 		return err
 	}
 	if t.founder != t.pid {
-		if err := t.stub.exit(t.founder); err != nil {
+		if err := t.stub.exit(t.founder, 0); err != nil {
 			return err
 		}
 		delete(t.tids, t.founderID)
@@ -419,6 +424,9 @@ func (leaderKind) receive(t *Standby) error {
 	}
 	first.Settings.apply(t.stub, &t.fresh.Settings)
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, number(t.process.NoHugePages))
+	if t.process.IsSubreaper {
+		t.stub.add(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1)
+	}
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, t.process.Dumpable) // Each change of credentials has reset it.
 	return t.stub.run(t.pid)
 }

@@ -76,8 +76,8 @@ func TestNoThreadIsStoppedInTheVDSO(t *testing.T) {
 	for range 20 {
 		check(source.Stop())
 		k.eachContext(k.pid, func(_ *threadRecord, r *contextRecord) {
-			if at := r.general().Registers.Rip; at >= source.clockCode.Start && at < source.clockCode.End {
-				t.Fatalf("a thread has stopped at %#x", at-source.clockCode.Start)
+			if at := r.general().Registers.Rip; at >= source.lineage.clockCode.Start && at < source.lineage.clockCode.End {
+				t.Fatalf("a thread has stopped at %#x", at-source.lineage.clockCode.Start)
 			}
 		})
 		source.Thaw()
@@ -110,7 +110,7 @@ func TestContextsAreThoseThatPtraceGives(t *testing.T) {
 	}
 	for range 10 {
 		check(source.Stop())
-		check(source.tracer.do(func() error {
+		check(source.lineage.holds[k.pid].do(func() error {
 			k.eachContext(k.pid, compare)
 			return nil
 		}))

@@ -13,7 +13,7 @@ type tracer struct {
 }
 
 func startTracer() *tracer {
-	t := &tracer{work: make(chan func() error), results: make(chan error), ended: make(chan struct{})}
+	t := &tracer{work: make(chan func() error, 1), results: make(chan error, 1), ended: make(chan struct{})}
 	go func() {
 		defer close(t.ended)
 		_ = spare.Thread(func() error { // It cannot fail.
@@ -27,9 +27,14 @@ func startTracer() *tracer {
 }
 
 func (t *tracer) do(f func() error) error {
-	t.work <- f
-	return <-t.results
+	t.begin(f)
+	return t.await()
 }
+
+// begin must be followed by await, which returns the result of f.
+func (t *tracer) begin(f func() error) { t.work <- f }
+
+func (t *tracer) await() error { return <-t.results }
 
 func (t *tracer) end() {
 	close(t.work)

@@ -5,6 +5,7 @@ package standby
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/internal/linux/kernelstate"
@@ -29,32 +30,47 @@ type observation struct {
 	earlier  *kernelstate.Snapshot
 	options  kernelstate.Options
 	err      error
-	// nextAt is when another is due.
-	nextAt time.Time
+}
+
+// An observer decides which rounds have observations, since the processes of a tree need theirs in the same rounds.
+type observer struct {
+	rounds int
+	isDue  bool
+	// began is when the last such round did, and took adds up the durations of its observations.
+	began time.Time
+	took  atomic.Int64
+}
+
+func (o *observer) beginRound(isNeeded bool) {
+	o.rounds++
+	o.isDue = isNeeded || o.rounds <= firstRounds || time.Since(o.began) >= observingShare*time.Duration(o.took.Load())
+	if o.isDue {
+		o.began = time.Now()
+		o.took.Store(0)
+	}
 }
 
 // observerKind starts the source's observation, in the rounds that have one.
-type observerKind struct {
-	rounds int
-	last   *observation
-}
+type observerKind struct{ last *observation }
 
 func (k *observerKind) send(s *Source) error {
-	k.rounds++
 	s.observation = nil
-	if !s.frozen && k.rounds > firstRounds && time.Now().Before(k.last.nextAt) {
+	if !s.tree.observer.isDue {
 		return nil
 	}
 	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams(), Contained: s.options.Contained}}
+	o.options.NotesShares = s.frozen && len(s.tree.stopped) > 1
 	if k.last != nil {
 		o.earlier, k.last.earlier = &k.last.snapshot, nil
 	}
 	s.observation, k.last = o, o
 	go func(frozen bool) {
 		defer close(o.done)
+		s.tree.looks <- struct{}{}
+		defer func() { <-s.tree.looks }()
 		began := time.Now()
 		o.err = o.take(s.engine.states, s.pid, frozen)
-		o.nextAt = began.Add(observingShare * time.Since(began))
+		s.tree.observer.took.Add(int64(time.Since(began)))
 	}(s.frozen)
 	return nil
 }
@@ -151,9 +167,13 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	// Nothing but the mover changes a connection of the standby's. If its keep-alive timer has fired, the source's has too.
 	k.own, k.spare = k.spare, k.own
 	earlier := kernelstate.Earlier{Snapshot: &k.spare, Unchanged: func(fd int) bool { return t.connections[fd] && !t.changed[fd] }}
-	if err := t.engine.states.Retake(t.pid, &k.own, m.Options, earlier); err != nil {
+	t.tree.looks <- struct{}{}
+	err = t.engine.states.Retake(t.pid, &k.own, m.Options, earlier)
+	<-t.tree.looks
+	if err != nil {
 		return refuse("%v", err)
 	}
+	t.snapshot = &k.own
 	if t.frozen {
 		return refuseDifferences(slices.DeleteFunc(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen), t.isHostLimit))
 	}
@@ -177,12 +197,13 @@ func (k *witnessKind) judgeRound(t *Standby, found []kernelstate.Difference) err
 // may have changed one since the kind read it. To list one too many only leaves it to the freeze.
 var mendedMembers = map[kernelstate.Class][]string{
 	kernelstate.Process: {
+		"signal.group", "signal.is_child_subreaper",
 		"dumpable", "fs.pwd", "fs.umask", "sighand.", "signal.rlim", "signal.it", "mm.flags", "mm.saved_auxv", "mm.brk",
 		"mm.context.pkey_allocation_map", "mm.context.execute_only_pkey", "mm.start_", "mm.end_", "mm.arg_", "mm.env_",
 	},
 	kernelstate.Thread: {
 		"comm", "cred.", "real_cred.", "clear_child_tid", "robust_list", "rseq", "timer_slack_ns", "personality", "atomic_flags",
-		"static_prio", "normal_prio", "policy", "rt_priority", "ioprio", "slice",
+		"pdeath_signal", "static_prio", "normal_prio", "policy", "rt_priority", "ioprio", "slice",
 	},
 }
 

@@ -16,16 +16,21 @@ import (
 
 const throttlePeriod = 10 * time.Millisecond
 
-// Throttle keeps the processes that are followed from running for a percentage of every 10 ms, until ctx ends. It stops
-// them as their tracer, since a signal, a freezer or a cgroup's quota would outlast a caller that is killed.
+// Throttle is [Throttle] for the processes that are followed.
 func (s *Source) Throttle(ctx context.Context, percent *atomic.Int64) {
+	Throttle(ctx, percent, &s.writers)
+}
+
+// Throttle keeps some processes from running for a percentage of every 10 ms, until ctx ends. It stops
+// them as their tracer, since a signal, a freezer or a cgroup's quota would outlast a caller that is killed.
+func Throttle(ctx context.Context, percent *atomic.Int64, pids *atomic.Pointer[[]int]) {
 	defer priority.Hurry()() // or a hold would last for as long as this process waits for a core
 	for ctx.Err() == nil {
 		_ = spare.Thread(func() (err error) { // whose end frees a thread that was slow to stop
 			for err == nil && ctx.Err() == nil {
 				held := throttlePeriod * time.Duration(percent.Load()) / 100
 				if wait.For(ctx, throttlePeriod-held) && held > 0 {
-					err = trace.Hold(s.runningThreads(), time.Now().Add(held))
+					err = trace.Hold(runningThreads(pids), time.Now().Add(held))
 				}
 			}
 			return err
@@ -34,8 +39,8 @@ func (s *Source) Throttle(ctx context.Context, percent *atomic.Int64) {
 }
 
 // runningThreads leaves out those that sleep, whose waits a stop might cut short.
-func (s *Source) runningThreads() (tids []int) {
-	if writers := s.writers.Load(); writers != nil {
+func runningThreads(pids *atomic.Pointer[[]int]) (tids []int) {
+	if writers := pids.Load(); writers != nil {
 		for _, pid := range *writers {
 			threads, _ := os.ReadDir(procPath(pid, "task")) // it may have ended
 			for _, t := range threads {

@@ -1,11 +1,9 @@
 package precopy
 
 import (
-	"context"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"perch.example/perch/internal/move/priority"
 )
@@ -22,6 +20,8 @@ type Writes struct {
 	long set
 	// frozen says that the last scan was the freeze's, so no page needs a mark.
 	frozen bool
+	// forker is the process from whose copy this one's has been forked, until the first scan.
+	forker *Writes
 }
 
 // A Private is an area whose written pages belong to its process.
@@ -115,6 +115,7 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	quiet = quiet.minus(found.covered)
 	data := copied.plus(found.data).plus(quiet)
 	clean = clean.plus(found.clean).plus(quiet).minus(found.moved)
+	clean = clean.plus(w.inherited(data.within(held)))
 	changes := Changes{Send: data.minus(held.within(clean).minus(setOf(w.stale...))), Drop: held.minus(data), Copied: copied.size()}
 	for _, s := range data.minus(held).within(w.tracker.wasHuge) {
 		if blocks := s.inner(huge); blocks.Size() > 0 {
@@ -192,13 +193,6 @@ func (w *Writes) Read(spans []Span, b []byte) bool {
 		b = b[s.Size():]
 	}
 	return whole
-}
-
-// Throttle is [Source.Throttle] for this process.
-func (w *Writes) Throttle(ctx context.Context, percent *atomic.Int64) {
-	var s Source
-	s.writers.Store(&[]int{w.tracker.PID})
-	s.Throttle(ctx, percent)
 }
 
 // Close leaves the process as it was.

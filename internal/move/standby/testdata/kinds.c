@@ -98,7 +98,7 @@ static void set_up(void) {
 	if IS("posix-timer") MUST(!timer_create(CLOCK_MONOTONIC, 0, &(timer_t){0}));
 	if IS("alarm") alarm(900);
 	if IS("unconnected") MUST((fd = socket(AF_INET6, SOCK_STREAM, 0)) >= 0);
-	if IS("subreaper") MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1));
+	if IS("early-kill") MUST(!prctl(PR_MCE_KILL, PR_MCE_KILL_SET, PR_MCE_KILL_EARLY, 0, 0));
 	if IS("own-host-name") MUST(!unshare(CLONE_NEWUTS));
 	if IS("semaphore-undo") MUST((fd = semget(IPC_PRIVATE, 1, 0600)) >= 0 && !semop(fd, &(struct sembuf){0, 1, SEM_UNDO}, 1));
 	if IS("owners-signal") MUST(!fcntl(open("/bin/sh", O_RDONLY), F_SETSIG, SIGUSR1));

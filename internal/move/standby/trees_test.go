@@ -1,0 +1,87 @@
+//go:build amd64
+
+package standby
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func compileTrees(t testing.TB) string {
+	program := compile(t, "trees")
+	check(os.Chmod(filepath.Dir(filepath.Dir(program)), 0o755))
+	return program
+}
+
+// Every second move has a question between its rounds and its freeze, so that has children which the target has never heard of.
+func TestEachKindOfTreeIsCarried(t *testing.T) {
+	const root, nobody = 0, 65534
+	program := compileTrees(t)
+	for _, row := range []struct {
+		kind string
+		user uint32
+	}{
+		{"generations", root},
+		{"generations", nobody},
+		{"sessions", nobody},
+		{"subreaper", nobody},
+		{"zombies", root},
+		{"continued", root},
+		{"shared-files", root},
+		{"threads-children", nobody},
+		{"settings", root},
+		{"successors", nobody},
+	} {
+		t.Run(row.kind, func(t *testing.T) {
+			k, c := startContainer(t, row.user, program, row.kind)
+			ask := func() {
+				k.expectKept()
+				if line := must(c.output.ReadString('\n')); line != "asked\n" {
+					t.Fatalf("its output has %q", line)
+				}
+			}
+			ask()
+			check(k.engine.Check(k.pid, k.source))
+			for moves := range 4 {
+				k.beforeFreeze = nil
+				if moves%2 == 1 {
+					k.beforeFreeze = k.expectKept // Its output goes to the old copy's pipe.
+				}
+				k.moveContainer(c)
+				ask()
+			}
+		})
+	}
+}
+
+// anonymousMemory adds up the shares that a tree's processes have of their pages.
+func (k *task) anonymousMemory() (kibibytes int) {
+	for _, pid := range k.processesOf(k.pid) {
+		_, rest, _ := strings.Cut(string(must(os.ReadFile(procPath(pid, "smaps_rollup")))), "Pss_Anon:")
+		var share int
+		must(fmt.Sscan(rest, &share))
+		kibibytes += share
+	}
+	return kibibytes
+}
+
+func TestForkedMemoryStaysShared(t *testing.T) {
+	program := compileTrees(t)
+	for _, kind := range []string{"forked-memory", "siblings-memory"} {
+		t.Run(kind, func(t *testing.T) {
+			k, c := startContainer(t, 0, program, kind)
+			k.expectKept()
+			before := k.anonymousMemory()
+			for range 3 {
+				k.moveContainer(c)
+				k.expectKept()
+				if after := k.anonymousMemory(); after > before+before/30 {
+					t.Fatalf("it had %d KiB, and now has %d", before, after)
+				}
+			}
+		})
+	}
+}
