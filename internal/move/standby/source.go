@@ -63,6 +63,9 @@ type Source struct {
 	program      string
 	vdso         vdso
 
+	// givenProcessors are those that the first process's host gave it.
+	givenProcessors processorSet
+
 	// writes is nil in a trial.
 	writes  *precopy.Writes
 	stages  []stage
@@ -97,7 +100,7 @@ func (tree *SourceTree) newSource(r *relative, parent *Source) *Source {
 	}
 	size := streamBuffer
 	if parent != nil {
-		size = childBuffer
+		size, s.givenProcessors = childBuffer, parent.givenProcessors
 		if r.parentThread != r.parent.id() {
 			s.parentThread = parent.threads.byID[r.parentThread]
 		}

@@ -41,8 +41,6 @@ type SourceTree struct {
 	observer     observer
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks chan struct{}
-	// givenProcessors are those that the first process's host gave it.
-	givenProcessors processorSet
 
 	// The rest is this round's. unborn are the processes that the target lacks.
 	frozen          bool

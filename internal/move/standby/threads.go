@@ -191,11 +191,11 @@ func (endedKind) send(s *Source) error {
 func (s *Source) placeInTree(r *threadRecord, isFirst bool) {
 	if s.parent == nil {
 		if isFirst {
-			s.tree.givenProcessors = r.Affinity.Parents
+			s.givenProcessors = r.Affinity.Parents
 		}
 		return
 	}
-	r.Affinity.Parents = s.tree.givenProcessors // Those of its own parent may be that one's choice.
+	r.Affinity.Parents = s.givenProcessors // Those of its own parent may be that one's choice.
 	if isFirst {
 		s.deathSignal, r.Fixed.ParentDeathSignal = r.Fixed.ParentDeathSignal, 0
 	}
