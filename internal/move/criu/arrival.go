@@ -170,6 +170,9 @@ func (m *member) restore(images Images) error {
 	if err != nil {
 		return err
 	}
+	if err := remountCovered(images); err != nil {
+		return err
+	}
 	options := withImages(a.request.GetOpts(), ourRoot(), images)
 	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
 	if flat, private := hasFlatCgroups(images); flat {

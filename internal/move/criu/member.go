@@ -233,6 +233,9 @@ func (m *member) dump(tree Tree, images Images) error {
 	}); err != nil {
 		return err
 	}
+	if err := addNoSymfollow(tree.Root, images); err != nil {
+		return err
+	}
 	return names.putIn(tree, images)
 }
 

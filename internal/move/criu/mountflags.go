@@ -1,7 +1,10 @@
 package criu
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
@@ -13,25 +16,99 @@ import (
 // CRIU takes a bind of part of another to have that one's flags already. But it binds each of a container's from the
 // machine's own directory, so the second would lose its flags, and become writable.
 
-// restrictions are the flags of a mount that forbid something, by their names in mountinfo.
-var restrictions = map[string]uint32{"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC}
+// mountFlags are those that belong to a mount and not to its file system, by their names in mountinfo.
+var mountFlags = map[string]uint32{
+	"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "nosymfollow": unix.MS_NOSYMFOLLOW,
+	"noatime": unix.MS_NOATIME, "nodiratime": unix.MS_NODIRATIME, "relatime": unix.MS_RELATIME,
+}
 
-// restoreMountFlags gives each mount of a restored container the flags that its images have, and reads them back.
-func restoreMountFlags(root int, images Images) error {
-	wanted, err := dumpedMountFlags(root, images)
+func flagsOf(m *mountinfo.Info) (flags uint32) {
+	for option := range strings.SplitSeq(m.Options, ",") {
+		flags |= mountFlags[option]
+	}
+	return flags
+}
+
+// knownFlags keeps those of an image's that are among mountFlags.
+func knownFlags(flags uint32) (known uint32) {
+	for _, flag := range mountFlags {
+		known |= flags & flag
+	}
+	return known
+}
+
+func mountImages(images Images) ([]string, error) {
+	return filepath.Glob(images.path("mountpoints-*.img"))
+}
+
+// addNoSymfollow gives a dump's images the one flag that CRIU does not know.
+func addNoSymfollow(root int, images Images) error {
+	mounts, err := mountinfo.PidMountInfo(root) //nolint:staticcheck // its successor only leaves the file to be opened
+	mounts = slices.DeleteFunc(mounts, func(m *mountinfo.Info) bool { return flagsOf(m)&unix.MS_NOSYMFOLLOW == 0 })
+	if err != nil || len(mounts) == 0 {
+		return err
+	}
+	paths, err := mountImages(images)
+	for _, path := range paths {
+		err = errors.Join(err, editEntries(path, func(e *mnt.MntEntry) error {
+			if slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.ID == int(e.GetMntId()) }) {
+				*e.Flags |= unix.MS_NOSYMFOLLOW
+			}
+			return nil
+		}))
+	}
+	return err
+}
+
+// remountCovered has CRIU itself set the flags of each bind that another mount covers, since no path leads there afterwards.
+// It does so if they differ from the other bind's, and MS_SILENT makes them differ without meaning anything.
+func remountCovered(images Images) error {
+	paths, err := mountImages(images)
 	if err != nil {
 		return err
 	}
-	wrong, err := mountsWithout(root, wanted)
-	if err != nil || len(wrong) == 0 {
+	for _, path := range paths {
+		entries, err := readAllEntries[mnt.MntEntry](path)
+		if err != nil {
+			return err
+		}
+		shown := uppermost(entries, placeOfEntry)
+		if len(shown) == len(entries) {
+			continue
+		}
+		err = editEntries(path, func(e *mnt.MntEntry) error {
+			if e.GetExtKey() != "" && shown[e.GetMountpoint()].GetMntId() != e.GetMntId() {
+				*e.Flags |= unix.MS_SILENT
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreMountFlags gives each mount of a restored container the flags that its images have, and reads them back.
+func restoreMountFlags(root int, images Images) error {
+	dumped, err := dumpedMounts(root, images)
+	if err != nil {
 		return err
 	}
+	mounts, err := mountinfo.PidMountInfo(root) //nolint:staticcheck // as above
+	if err != nil || firstUnlike(mounts, dumped) == nil {
+		return err
+	}
+	wanted := uppermost(dumped, placeOfEntry)
 	err = inMounts(root, func() error {
 		const propagation = unix.MS_SHARED | unix.MS_PRIVATE | unix.MS_SLAVE | unix.MS_UNBINDABLE
-		for _, m := range wrong {
-			flags := unix.MS_BIND | unix.MS_REMOUNT | wanted[m.Mountpoint]&^propagation
-			if err := unix.Mount("", m.Mountpoint, "", uintptr(flags), ""); err != nil {
-				return fmt.Errorf("restore the flags of the mount at %s: %w", m.Mountpoint, err)
+		for path, m := range uppermost(mounts, placeOfMount) {
+			if wanted[path] == nil || flagsOf(m) == knownFlags(wanted[path].GetFlags()) {
+				continue
+			}
+			flags := unix.MS_BIND | unix.MS_REMOUNT | wanted[path].GetFlags()&^propagation
+			if err := unix.Mount("", path, "", uintptr(flags), ""); err != nil {
+				return fmt.Errorf("restore the flags of the mount at %s: %w", path, err)
 			}
 		}
 		return nil
@@ -39,14 +116,15 @@ func restoreMountFlags(root int, images Images) error {
 	if err != nil {
 		return err
 	}
-	if wrong, err = mountsWithout(root, wanted); len(wrong) > 0 {
-		return fmt.Errorf("the mount at %s has lost its flags", wrong[0].Mountpoint)
+	mounts, err = mountinfo.PidMountInfo(root) //nolint:staticcheck // as above
+	if wrong := firstUnlike(mounts, dumped); wrong != nil {
+		return fmt.Errorf("the mount at %s has lost its flags", wrong.Mountpoint)
 	}
 	return err
 }
 
-// dumpedMountFlags has those of the uppermost mount at each path, in a process's namespace.
-func dumpedMountFlags(pid int, images Images) (map[string]uint32, error) {
+// dumpedMounts returns those of a process's namespace.
+func dumpedMounts(pid int, images Images) ([]*mnt.MntEntry, error) {
 	process, err := readStatus(pid)
 	if err != nil {
 		return nil, err
@@ -55,34 +133,35 @@ func dumpedMountFlags(pid int, images Images) (map[string]uint32, error) {
 	if _, err := readImage(images.path(fmt.Sprintf("ids-%d.img", process.ownID)), &ids); err != nil {
 		return nil, err
 	}
-	entries, err := readAllEntries[mnt.MntEntry](images.path(fmt.Sprintf("mountpoints-%d.img", ids.GetMntNsId())))
-	flags := map[string]uint32{}
-	for path, e := range uppermost(entries, func(e *mnt.MntEntry) mountPlace {
-		return mountPlace{int(e.GetMntId()), int(e.GetParentMntId()), e.GetMountpoint()}
-	}) {
-		flags[path] = e.GetFlags()
-	}
-	return flags, err
+	return readAllEntries[mnt.MntEntry](images.path(fmt.Sprintf("mountpoints-%d.img", ids.GetMntNsId())))
 }
 
-// mountsWithout returns a process's uppermost mounts whose restrictions are not the wanted ones.
-func mountsWithout(pid int, wanted map[string]uint32) (wrong []*mountinfo.Info, _ error) {
-	mounts, err := mountinfo.PidMountInfo(pid) //nolint:staticcheck // its successor only leaves the file to be opened
-	var all uint32
-	for _, flag := range restrictions {
-		all |= flag
+// firstUnlike returns a mount whose flags are not those of its like in the images, or nil. The like of an uppermost mount is
+// the uppermost at its path, and that of a covered one is any covered one there.
+func firstUnlike(mounts []*mountinfo.Info, dumped []*mnt.MntEntry) *mountinfo.Info {
+	type place struct {
+		path      string
+		uppermost bool
 	}
-	for path, m := range uppermost(mounts, func(m *mountinfo.Info) mountPlace { return mountPlace{m.ID, m.Parent, m.Mountpoint} }) {
-		var has uint32
-		for option := range strings.SplitSeq(m.Options, ",") {
-			has |= restrictions[option]
-		}
-		if flags, known := wanted[path]; known && has != flags&all {
-			wrong = append(wrong, m)
+	wanted, shownThen := map[place][]uint32{}, uppermost(dumped, placeOfEntry)
+	for _, e := range dumped {
+		at := place{e.GetMountpoint(), shownThen[e.GetMountpoint()] == e}
+		wanted[at] = append(wanted[at], knownFlags(e.GetFlags()))
+	}
+	shown := uppermost(mounts, placeOfMount)
+	for _, m := range mounts {
+		if flags := wanted[place{m.Mountpoint, shown[m.Mountpoint] == m}]; flags != nil && !slices.Contains(flags, flagsOf(m)) {
+			return m
 		}
 	}
-	return wrong, err
+	return nil
 }
+
+func placeOfEntry(e *mnt.MntEntry) mountPlace {
+	return mountPlace{int(e.GetMntId()), int(e.GetParentMntId()), e.GetMountpoint()}
+}
+
+func placeOfMount(m *mountinfo.Info) mountPlace { return mountPlace{m.ID, m.Parent, m.Mountpoint} }
 
 type mountPlace struct {
 	id, parent int
