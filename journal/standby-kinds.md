@@ -89,12 +89,4 @@ Each is an [open bug](../docs/known-issues.md).
 
 **A signal that reaches the source after its release is lost.** See [bugs/late-signals.md](bugs/late-signals.md).
 
-**A robust mutex in a shared file is marked as abandoned.** The kernel walks the robust list of whichever copy ends. A standby that is discarded empties its lists first, but one that is killed cannot. That happens when its mover dies, and when a move aborts after the mover has left it to its cgroup's freezer.
-
-The first guess was that only a standby does this, so that a refusal would cure it. But under CRIU, with one file for both copies, the lock's word became `FUTEX_OWNER_DIED` and the unlock failed, both after an abort and after a move that **succeeded**, where it is the source that ends. A standby's source is killed in the same way. All that ran under one kernel; what a file server makes of it was not tried. Where files are copied, an abort drops the target's, so by reading the mark should not be seen.
-
-| Option | Why it was not built |
-|---|---|
-| Keep the standby's lists empty until the commit | The commit only thaws a cgroup. Nothing is left then to write the lists. |
-| Empty the lists of the copy that ends | It needs a step wherever a copy is ended, and a killed mover still takes none. |
-| Refuse while a thread holds such a mutex, as for an exclusive lock on a shared file | The likely cure. Both engines must walk the lists in the freeze, and know which files the target shares. |
+**A robust mutex in a shared file** was marked as abandoned by whichever copy ended. [That is fixed](bugs/move-abandons-a-robust-mutex.md).

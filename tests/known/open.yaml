@@ -83,13 +83,6 @@ bugs:
       A signal that is sent to a task's process id late in a freeze, as by `kill` or plain runc, is lost. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
-  - name: move-abandons-a-robust-mutex
-    kind: wrong answer
-    text: >-
-      If a task is frozen while it holds a robust mutex in a file on shared storage, the copy that ends marks that mutex as abandoned, even if the move aborts. The task cannot unlock it, and another thread or process can take it. Keep such files on a local disk, or move the task cold.
-    tests:
-      - {package: tests/memory, name: TestARobustMutexInASharedFileStaysHeld}
-      - {package: internal/move/standby, name: TestAStandbyThatIsKilledLeavesASharedFileAsItWas}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

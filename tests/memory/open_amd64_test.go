@@ -74,10 +74,6 @@ func TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers(t *testing.T) {
 	newSetter(t, "maker_without_two_users").expectLost("unix-peer-that-has-ended-becomes-another")
 }
 
-func TestARobustMutexInASharedFileStaysHeld(t *testing.T) {
-	newKeeper(t, "robust_mutex").expectLost("move-abandons-a-robust-mutex")
-}
-
 func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
 	r := newKeeper(t, "old_ring")
 	err := r.tryMove(new(move))

@@ -48,7 +48,7 @@ func TestStateIsCarried(t *testing.T) {
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
 		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
-		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads
+		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads robust_mutex
 		late_flock written_private_flock alarm_beside_timer timers_of_one_signal`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)

@@ -44,6 +44,9 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 	if err := p.check(t, p.trees, paused); err != nil {
 		return err
 	}
+	if err := p.hideRobustLists(out); err != nil {
+		return err
+	}
 	f := &freeze{Pipeline: p, task: t, out: out, sendRest: sendRest}
 	f.unchecked.Store(int64(len(p.trees)))
 	f.holdLoopback = sync.OnceValue(func() error {

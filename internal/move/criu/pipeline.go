@@ -79,6 +79,8 @@ type Pipeline struct {
 	stages []*precopy.Stage // of each tree, at the target
 	owed   resumeNote       // at the target
 	source sourceClock
+	// hiddenLists says that the arriving copy has hidden lists of robust mutexes.
+	hiddenLists bool
 }
 
 // NewPipeline returns the mover of a workload. It owns dir, which is in memory.
@@ -346,7 +348,10 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		}
 		return p.applyRules(t)
 	}
-	return p.receive(head, streams)
+	if err := p.receive(head, streams); err != nil {
+		return err
+	}
+	return p.hideStaleLists()
 }
 
 // readyRestore brings CRIU to the brink of each tree's restore.
@@ -389,6 +394,7 @@ func (p *Pipeline) withMemory(streams readers) readers {
 // receive gives each arriving stream to its reader, or keeps it among its tree's images.
 func (p *Pipeline) receive(from io.Reader, streams readers) error {
 	in := sorter{carriers: streams, images: map[string]Images{}}
+	streams[robustStream] = p.receiveHiddenLists
 	if streams[rulesStream] == nil {
 		streams[rulesStream] = p.receiveRules
 	}
@@ -402,6 +408,14 @@ func (p *Pipeline) receive(from io.Reader, streams readers) error {
 
 // Restore implements mover.Mover.
 func (p *Pipeline) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
+	if err := p.restoreAll(ctx, t, state); err != nil || !p.hiddenLists {
+		return err
+	}
+	p.hiddenLists = false
+	return p.noteHiddenLists()
+}
+
+func (p *Pipeline) restoreAll(ctx context.Context, t mover.Task, state io.Reader) error {
 	if len(p.stages) == 0 || p.trees[0].Root != 0 {
 		return errors.New("the restore was not prepared")
 	}
@@ -532,6 +546,9 @@ func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	for _, d := range p.memory {
 		d.reveal()
 	}
+	if err := p.revealRobustLists(); err != nil { // That must not keep the task stopped.
+		mover.Warn(ctx, "the end of a thread may not release its robust mutexes: "+err.Error())
+	}
 	p.departures.thaw()
 	p.rememberRefusal(t)
 	sleeps, err := p.workload.mend(ctx, t)
@@ -588,7 +605,7 @@ func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.settings.close()
 	p.closePages()
 	err := errors.Join(p.releaseLoopback(t), p.paths.undo(), os.RemoveAll(p.workload.notePath(resumeNoteName)))
-	err = errors.Join(err, os.RemoveAll(p.workload.notePath(refusalNoteName)))
+	err = errors.Join(err, os.RemoveAll(p.workload.notePath(refusalNoteName)), os.RemoveAll(p.workload.notePath(robustNoteName)))
 	for _, c := range p.carriers {
 		err = errors.Join(err, c.Discard(t.Fate))
 	}

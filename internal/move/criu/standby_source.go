@@ -148,6 +148,9 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	if err := p.watchSignals(t); err != nil {
 		return err
 	}
+	if err := p.hideRobustLists(out); err != nil {
+		return err
+	}
 	var own, shared errgroup.Group
 	for i, d := range p.departures {
 		tree := p.trees[i]

@@ -3,33 +3,13 @@
 package standby
 
 import (
-	"bytes"
 	"errors"
-	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/tests/known"
 )
-
-// The kill stands for the kernel's when the mover dies, and for the runtime's when a move aborts after the release.
-func TestAStandbyThatIsKilledLeavesASharedFileAsItWas(t *testing.T) {
-	k, c := startContainer(t, 0, compile(t, "contained"), "robust-mutex")
-	k.expectKept()
-	k.abort = true
-	k.beforeRelease = func(standby int) {
-		check(unix.Kill(standby, unix.SIGKILL))
-		eventually(t, "the standby has ended", func() bool { return bytes.Contains(must(os.ReadFile(procPath(standby, "stat"))), []byte(") Z ")) })
-	}
-	k.mustMove()
-	k.expectKept()
-	var symptom error
-	if !bytes.Equal(must(os.ReadFile(c.volume+"/mutex")), must(os.ReadFile(c.oldVolume+"/mutex"))) {
-		symptom = errors.New("its mutex has been marked as abandoned")
-	}
-	known.Fails(t, "move-abandons-a-robust-mutex", symptom)
-}
 
 // Package criu aborts a move for such a signal, unless the source has released the task. The engine alone shows that case.
 func TestASignalAfterTheLastRoundIsCarried(t *testing.T) {

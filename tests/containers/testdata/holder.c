@@ -1,0 +1,74 @@
+// One process that sets up the kinds of state that its arguments name, and serves one connection at port 7. It answers each
+// line with the names of those that it has lost, or with "kept".
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define RW (PROT_READ | PROT_WRITE)
+#define CHECK(condition) \
+	if (!(condition)) fprintf(stderr, "line %d: %m\n", __LINE__), exit(1)
+
+// Each kind has a function that sets the state up when `first` is set, and otherwise reports whether the state is still there.
+
+static pthread_mutex_t *mutex;
+static sem_t held, may_end;
+
+static void *hold_mutex(void *unused) {
+	CHECK(!pthread_mutex_lock(mutex) && !sem_post(&held));
+	while (sem_wait(&may_end)) {}
+	return 0;
+}
+
+// A thread holds a mutex in a file that both hosts share. The mutex must stay held until that thread ends, and no longer.
+static int robust_mutex(int first) {
+	static pthread_t holder;
+	if (first) {
+		int fd = open("/shared/mutex", O_RDWR | O_CREAT, 0600);
+		CHECK(!ftruncate(fd, 4096));
+		mutex = mmap(0, 4096, RW, MAP_SHARED, fd, 0);
+		pthread_mutexattr_t kind;
+		CHECK(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST));
+		CHECK(!pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) && !pthread_mutex_init(mutex, &kind));
+		CHECK(!sem_init(&held, 0, 0) && !sem_init(&may_end, 0, 0));
+	} else {
+		if (pthread_mutex_trylock(mutex) != EBUSY) return 0;
+		CHECK(!sem_post(&may_end) && !pthread_join(holder, 0));
+		if (pthread_mutex_trylock(mutex) != EOWNERDEAD) return 0;
+		CHECK(!pthread_mutex_consistent(mutex) && !pthread_mutex_unlock(mutex));
+	}
+	CHECK(!pthread_create(&holder, 0, hold_mutex, 0));
+	while (sem_wait(&held)) {}
+	return 1;
+}
+
+static int look(const char *name, int first) {
+#define KIND(kind) \
+	if (!strcmp(name, #kind)) return kind(first)
+	KIND(robust_mutex);
+	return 0;
+}
+
+int main(int count, char **names) {
+	for (int i = 1; i < count; i++) CHECK(look(names[i], 1));
+	int listener = socket(AF_INET6, SOCK_STREAM, 0);
+	struct sockaddr_in6 address = {AF_INET6, htons(7)};
+	CHECK(!bind(listener, (void *)&address, sizeof address) && !listen(listener, 1));
+	int peer;
+	while ((peer = accept(listener, 0, 0)) < 0) {}
+	for (char c; read(peer, &c, 1) == 1;) {
+		if (c != '\n') continue;
+		int lost = 0;
+		for (int i = 1; i < count; i++)
+			if (!look(names[i], 0)) lost = dprintf(peer, "%s ", names[i]);
+		dprintf(peer, lost ? "\n" : "kept\n");
+	}
+}
