@@ -37,7 +37,7 @@ These were first tried in a prototype with no agents, on a redis under 20,000 wr
   so it needs no tracer to end.
 - **Shared memory is hashed.** Write marks are each process's own, and end with it, so a short-lived worker's writes would be lost. Hashing stays in the freeze and grows with size, but runs beside the dump.
 - **Pins.** A write to a pinned page is marked at the pin, and not when the data comes. Such a pin must last from a scan to the sending, so the check for `O_DIRECT` and its kin runs between those.
-  A check at any other time of the round would miss a file that is opened and closed again.
+  A check at any other time of the round would miss a file that is opened and closed again. Such a task's [pins are now read](pinned-pages.md).
 - **Pages that processes share since a fork** are sent once, to a [pool](bugs/move-swells-a-tasks-memory.md).
 - **The fallback for inheriting** merges the stage into CRIU's images. That is slower than `UFFDIO_COPY`, but rare, and has no page that the restore touches first.
 
@@ -80,5 +80,4 @@ A faster last scan was considered and not built. `PAGEMAP_SCAN` has a quick path
 
 - A mapping that is made beside a registered one merges only at the next round, so until then an `mremap` across both fails. Linux does not promise that merge.
 - A memfd with an open descriptor, and System V memory, are still dumped: CRIU finds them without `smaps`.
-- Databases that use `O_DIRECT` or AIO get the old freeze. Reading each page's count of pins would serve them.
 - Each process that CRIU forks copies the tables of the whole arena, so many large processes cost their number times 1 ms a GiB.

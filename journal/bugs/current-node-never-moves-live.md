@@ -18,7 +18,7 @@ A child has its parent's ring until its `exec`, so the freeze stops the task aga
 
 **Tests.** `idle_ring`, `busy_ring` and `ring_with_eventfd` in tests/memory. With Node 26.10: the script of this name, `holds-current-node-serves-through-moves`, and ten moves under Podman.
 
-**Cost.** Writes of a process with a ring are not tracked, so all its memory is copied in the freeze. One with a limit on its address space is refused. Each process's `maps` is read once more in the freeze.
+**Cost.** A process that has a ring and a limit on its address space is refused. Each process's `maps` is read once more in the freeze.
 
 **Still open:** `node-that-has-served-millions-never-moves-live`, shown by `TestARingMovesHoweverManyRequestsItHasServed`. On a busy machine 2^23 requests took 1.1 s to count, so over 2^22 are refused.
 A target could count during the rounds instead. To reset the counters would be wrong for a thread that has one in a register.

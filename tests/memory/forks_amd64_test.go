@@ -61,7 +61,7 @@ func TestSharedPagesAreSentOnceAndStayShared(t *testing.T) {
 
 func TestPagesThatAreNotCopiedAheadStayShared(t *testing.T) {
 	for name, args := range map[string]string{
-		"writes that cannot be tracked":       "32 4 direct",
+		"writes that cannot be tracked":       "32 4 own-memory",
 		"processes too small to be tracked":   "1 40",
 		"more processes than are tracked":     "3 140",
 		"written pages of a file":             "32 4 same-bounds area-below file",

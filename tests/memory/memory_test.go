@@ -26,7 +26,7 @@ const mebibyte = 1 << 20
 func TestRandomMovesChangeNoByte(t *testing.T) {
 	for i, habits := range []string{
 		"locked diverges shares memfd open", "forks huge maps", "forks children shares", "watches-parent forks children shares memfd maps",
-		"preloads children forks maps", "preloads children huge", "preloads children watches-parent",
+		"preloads children forks maps", "preloads children huge", "preloads children watches-parent", "aio direct huge",
 	} {
 		t.Run(habits, func(t *testing.T) {
 			r, random := newRig(t, *seed, 6, strings.Fields(habits)...), rand.New(rand.NewPCG(*seed, uint64(i)))
@@ -54,7 +54,7 @@ func (r *rig) expectCopiedAhead(m *move) {
 func (r *rig) inherited() bool { return strings.Contains(r.read(r.processes()[0], "smaps"), " nr ") }
 
 func TestMemoryIsNotSentInTheFreeze(t *testing.T) {
-	for habit, inherits := range map[string]bool{"plain": true, "shares": true, "watches-parent": false, "in-the-arena": false} {
+	for habit, inherits := range map[string]bool{"plain": true, "shares": true, "watches-parent": false, "in-the-arena": false, "direct": true, "aio": true} {
 		t.Run(habit, func(t *testing.T) {
 			r := newRig(t, 1, large, "idle", habit)
 			if r.expectCopiedAhead(r.move(new(move))); r.inherited() != inherits {
@@ -85,7 +85,7 @@ func (r *rig) tracked() bool {
 }
 
 func TestWhatCannotBeTrackedIsDumped(t *testing.T) {
-	for _, habits := range []string{"direct", "aio", "direct later", "aio later"} {
+	for _, habits := range []string{"own-memory", "own-memory later"} {
 		t.Run(habits, func(t *testing.T) {
 			r := newRig(t, 1, large, strings.Fields("idle "+habits)...)
 			m := r.move(&move{ready: func() {

@@ -113,6 +113,7 @@ func TestWhatCannotBeCarriedIsRefusedUnharmed(t *testing.T) {
 		"javas_child":        "a JVM has started",
 		"busy_ring":          "io_uring",
 		"ring_with_eventfd":  "io_uring",
+		"asynchronous_poll":  "io_submit",
 		"notify":             "F_NOTIFY",
 		"disordered_port":    "sockets of its port",
 	} {

@@ -76,6 +76,7 @@ func eachHidden(tree Tree, visit func(t, first hidden.Thread, process status) er
 }
 
 // checkNothingHidden fails if a tree has keys, a sandbox, an odd kind of thread or child, or a stop that would come back as SIGSTOP's.
+// In the freeze it also waits for asynchronous I/O, which spares that a second look at every thread.
 func checkNothingHidden(tree Tree) error {
 	return eachHidden(tree, func(t, first hidden.Thread, process status) error {
 		switch {
@@ -94,7 +95,13 @@ func checkNothingHidden(tree Tree) error {
 		case process.stopped && t.StopSignal != 0 && t.StopSignal != int(unix.SIGSTOP):
 			return withRemedy(fmt.Errorf("process %q is stopped by %s, which cannot be carried", process.name, unix.SignalName(unix.Signal(t.StopSignal))), "send it SIGCONT")
 		}
-		return checkSettingsCarried(t, first, process)
+		if err := checkSettingsCarried(t, first, process); err != nil || t.ID == 0 || t.OwnID != process.ownID {
+			return err
+		}
+		if err := checkNoAIOPoll(t, process); err != nil || tree.brake == nil {
+			return err
+		}
+		return awaitAIO(t, process)
 	})
 }
 

@@ -45,14 +45,14 @@ func TestPagesThatAreDroppedAfterTheRoundsAreDroppedInTheStandby(t *testing.T) {
 	}
 }
 
-func TestAReadThatCouldPinPagesIsRefused(t *testing.T) {
-	k, _ := startContainer(t, 0, compile(t, "contained"), "direct-reads")
+func TestAWriteThatCouldGoUnseenIsRefused(t *testing.T) {
+	k, _ := startContainer(t, 0, compile(t, "contained"), "own-memory")
 	k.expectKept()
 	source := must(k.engine.NewSource(k.pid, io.Discard, k.source))
 	defer source.Close()
 	must(source.Round())
 	k.expectKept()
-	if _, err := source.Round(); err == nil || !strings.Contains(err.Error(), "O_DIRECT") {
+	if _, err := source.Round(); err == nil || !strings.Contains(err.Error(), "/proc") {
 		t.Errorf("the round gave %v", err)
 	}
 }

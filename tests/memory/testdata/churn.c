@@ -5,6 +5,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -27,6 +28,7 @@ static unsigned first_seed;
 static volatile long *sweeps; // of each churner, in any process
 static char *bulk, *shared, *mapped, *loaded;
 static long bulk_size;
+static volatile long reads; // the rounds of read_asynchronously
 
 static int has(const char *habit) {
 	for (char **h = habits; *h; h++)
@@ -133,11 +135,37 @@ static void *read_directly(void *unused) {
 	for (long i = 0;; i += PAGE) need(pread(fd, bulk + i % bulk_size, PAGE, 0) == PAGE), usleep(100);
 }
 
-// begin_hazards does what makes memory unsafe to track.
+// read_asynchronously keeps direct reads under way, and checks each. It hangs if one never ends.
+static void *read_asynchronously(void *unused) {
+	enum { AT_ONCE = 16, LENGTH = 16 * PAGE };
+	int fd = open(getenv("LARGE_FILE"), O_RDONLY | O_DIRECT);
+	char *file = mmap(0, SIZE, PROT_READ, MAP_PRIVATE, fd, 0), *buffers = mmap(0, SIZE, RW, ANON, -1, 0);
+	aio_context_t context = 0;
+	need(syscall(SYS_io_setup, AT_ONCE, &context) == 0);
+	for (long step = 0;; step++) {
+		struct iocb requests[AT_ONCE];
+		for (int i = 0; i < AT_ONCE; i++) {
+			long to = (step * AT_ONCE + i) * LENGTH % SIZE, from = (step * 7 + i) * LENGTH % SIZE;
+			requests[i] = (struct iocb){.aio_fildes = fd, .aio_buf = (long)buffers + to, .aio_nbytes = LENGTH, .aio_offset = from, .aio_data = i};
+			need(syscall(SYS_io_submit, context, 1, &(struct iocb *){requests + i}) == 1);
+		}
+		for (int left = AT_ONCE; left > 0;) {
+			struct io_event e;
+			if (syscall(SYS_io_getevents, context, 1, 1, &e, 0) != 1) continue;
+			need(e.res == LENGTH && !memcmp((char *)requests[e.data].aio_buf, file + requests[e.data].aio_offset, LENGTH));
+			left--;
+		}
+		reads++;
+		if (has("idle")) usleep(10000);
+	}
+}
+
+// begin_hazards does what writes to memory without a fault.
 static void begin_hazards(void) {
 	pthread_t t;
 	if (has("direct")) pthread_create(&t, 0, read_directly, 0);
-	if (has("aio")) need(syscall(SYS_io_setup, 1, &(long){0}) == 0);
+	if (has("aio")) pthread_create(&t, 0, read_asynchronously, 0);
+	if (has("own-memory")) need(open("/proc/self/mem", O_RDWR) >= 0);
 }
 
 static void fill_bulk(void) {
@@ -208,6 +236,9 @@ int main(int argc, char **argv) {
 			if (has("exec")) argv[4] = 0, execv(argv[0], argv);
 			begin_hazards();
 		}
+		static long seen;
+		if (has("aio") && reads == seen) continue; // so no check ends if those hang
+		seen = reads;
 		long least = sweeps[0];
 		for (int i = 1; i < churners; i++) least = sweeps[i] < least ? sweeps[i] : least;
 		char name[24];

@@ -67,7 +67,7 @@ int main(int argc, char **argv) {
 	}
 	if (has("huge")) madvise(model, size, MADV_HUGEPAGE);
 	fill(model, size, PAGE);
-	if (has("direct")) need(open("/proc/self/exe", O_RDONLY | O_DIRECT) >= 0);
+	if (has("own-memory")) need(open("/proc/self/mem", O_RDWR) >= 0);
 	if (has("later")) {
 		prctl(PR_SET_NAME, "loaded");
 		while (sigwaitinfo(&go, 0) < 0) {}

@@ -4,6 +4,7 @@
 #include <asm/ldt.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/io_uring.h>
@@ -940,6 +941,12 @@ static int ring_with_worker(void) {
 	return stays(r.fd >= 0 && (queue(r, (struct io_uring_sqe){IORING_OP_NOP, IOSQE_ASYNC}), submit(r)) == 1 && poll(&ended, 1, -1));
 }
 
+static int asynchronous_poll(void) {
+	aio_context_t context = 0;
+	struct iocb request = {.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = eventfd(0, 0), .aio_buf = POLLIN};
+	return stays(!syscall(SYS_io_setup, 1, &context) && syscall(SYS_io_submit, context, 1, &(struct iocb *){&request}) == 1);
+}
+
 static int ring_under_limit(void) { return stays(new_ring().fd >= 0 && !setrlimit(RLIMIT_AS, &(struct rlimit){1L << 36, RLIM_INFINITY})); }
 
 static int mapping_keeps_lock(void) {
@@ -1027,6 +1034,7 @@ int main(int count, char **words) {
 	HABIT(private_flock);
 	HABIT(late_flock);
 	HABIT(robust_mutex);
+	HABIT(asynchronous_poll);
 	HABIT(childs_mapping_keeps_flock);
 	HABIT(written_private_flock);
 	HABIT(random_reads);

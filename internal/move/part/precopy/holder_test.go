@@ -100,9 +100,9 @@ func TestARoundThatIsGivenUpStillDropsWhatTheTaskHasFreed(t *testing.T) {
 	const far = 1 << 40 // in a run of its own
 	m.mmap(far, size)
 	m.scribble(far, size)
-	m.round(func() { m.mmap(base+size, page) })
+	m.round(func() {})
 	m.call(unix.SYS_MUNMAP, far, size)
-	m.call(unix.SYS_IO_SETUP, 1, base+size)
+	m.call(unix.SYS_USERFAULTFD, userfaultFlags)
 	m.round(func() {})
 	if kept := must(m.stage.store.data(Arena)); kept != nil || m.source.GaveUp() == nil {
 		t.Errorf("the target still has %d KiB, after %v", kept.size()>>10, m.source.GaveUp())

@@ -37,7 +37,7 @@ type (
 	// A kind is an area's operations and its file system. It is zero for private anonymous memory.
 	kind   [2]uint64
 	thread struct {
-		ring, aio, pinned, memoryFlags, call uint64
+		ring, aio, pinned, memoryFlags uint64
 	}
 	file struct {
 		flags, mode, system, inode uint64
@@ -58,10 +58,7 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	var errs [3]error
 	b := peek.NewBuilder()
 	k.areas, errs[0] = loadAreas()
-	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
-		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
-		b.Read(last, asm.R0, "pt_regs", "orig_ax")
-	}, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm", "mm.flags")
+	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", nil, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm", "mm.flags")
 	k.files, errs[2] = newIterator[file](b, "task_file", 24, "file", func(last int16) {
 		b.Read(last, subject, "file", "f_path.dentry.d_name.name")
 		b.Copy(last, peek.Field{Size: 8})

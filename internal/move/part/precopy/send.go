@@ -63,10 +63,15 @@ func (b *batch) encode(buffer []byte, frozen bool) []byte {
 	for _, part := range b.parts {
 		at := uint64(len(buffer))
 		buffer = buffer[:at+part.Size()]
+		var missed set
+		if b.pinned != nil && !frozen {
+			missed = b.pinned(part.Span)
+		}
 		if !b.read(part.Span, buffer[at:]) { // it has gone since the scan
 			clear(buffer[at:])
-			b.missed.add(part.Span)
+			missed = set{part.Span}
 		}
+		b.missed.add(missed...)
 	}
 	return buffer
 }
@@ -135,7 +140,9 @@ func sendBatches(ctx context.Context, to io.Writer, batches []batch, frozen bool
 		if b.missed != nil && frozen {
 			return fmt.Errorf("cannot read the memory at %#x", b.missed[0])
 		}
-		b.stale.add(b.missed...)
+		if b.missed != nil {
+			b.stale = b.stale.plus(b.missed) // Batches are not in the order of their addresses.
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -233,16 +233,18 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 }
 
 func (s *Source) checkNoPins(processes []Process) error {
+	anyPins := false
 	for _, p := range processes {
-		if err := s.kernel.checkNoPins(p.PID); err != nil {
+		pins, err := s.kernel.findHazards(p.PID)
+		if err != nil {
 			name, _ := os.ReadFile(procPath(p.PID, "comm")) // it may have ended
 			return fmt.Errorf("process %q %w", strings.TrimSpace(string(name)), err)
 		}
+		anyPins = anyPins || pins
 	}
 	for _, t := range s.trackers {
-		if err := s.kernel.checkNoOutsider(t); err != nil {
-			return err
-		}
+		t.mayPin = t.mayPin || anyPins
+		t.awaitOutsiders()
 	}
 	return nil
 }

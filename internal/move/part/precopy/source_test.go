@@ -267,22 +267,44 @@ func TestAnUnchangedPageIsSentOnce(t *testing.T) {
 	}
 }
 
-func TestATaskThatMayHavePinnedPagesIsGivenUp(t *testing.T) {
-	const zeros = base + size
-	for reason, begin := range map[string]func(*puppet){
-		"io_uring":         func(p *puppet) { p.call(unix.SYS_IO_URING_SETUP, 1, zeros) },
-		"asynchronous I/O": func(p *puppet) { p.call(unix.SYS_IO_SETUP, 1, zeros) },
-		"userfaultfd":      func(p *puppet) { p.call(unix.SYS_USERFAULTFD, userfaultFlags) },
-	} {
-		t.Run(reason, func(t *testing.T) {
+func TestATaskThatMayClearItsMarksIsGivenUp(t *testing.T) {
+	m := newMirror(t)
+	m.round(func() {})
+	m.call(unix.SYS_USERFAULTFD, userfaultFlags)
+	if m.round(func() {}); !strings.Contains(fmt.Sprint(m.source.GaveUp()), "userfaultfd") {
+		t.Error("got", m.source.GaveUp())
+	}
+	if kept := must(m.stage.store.data(Arena)); kept != nil {
+		t.Error("the target still has", kept)
+	}
+}
+
+// A ring's own memory stands for a buffer of direct I/O: the kernel pins it, and writes to it whenever the test likes.
+func TestAWriteToAPinnedPageReachesTheStage(t *testing.T) {
+	for name, advice := range map[string]int{"small pages": unix.MADV_NOHUGEPAGE, "huge pages": unix.MADV_HUGEPAGE} {
+		t.Run(name, func(t *testing.T) {
+			const rings, requests, scratch = base + huge + 5*page, base + 3*huge - page, base + size
 			m := newMirror(t)
-			m.round(func() { m.mmap(zeros, page) })
-			begin(m.puppet)
-			if m.round(func() {}); !strings.Contains(fmt.Sprint(m.source.GaveUp()), reason) {
-				t.Error("got", m.source.GaveUp())
+			m.mmap(base, size+page)
+			m.call(unix.SYS_MADVISE, base, size, advice)
+			m.scribble(base, size)
+			memory := must(os.OpenFile(procPath(m.Process.Pid, "mem"), os.O_RDWR, 0))
+			defer memory.Close()
+			const ownMemory, noArray = 1 << 14, 1 << 16 // IORING_SETUP_NO_MMAP and IORING_SETUP_NO_SQARRAY
+			setup := [15]uint64{1: ownMemory | noArray, 9: requests, 14: rings}
+			must(memory.WriteAt(make([]byte, page), rings))
+			must(memory.WriteAt(make([]byte, page), requests)) // A request of zeros does nothing.
+			must(memory.WriteAt(bytesOf(setup[:]), scratch))
+			ring := m.call(unix.SYS_IO_URING_SETUP, 1, scratch)
+			must(memory.ReadAt(bytesOf(setup[:]), scratch))
+			must(memory.WriteAt([]byte{1}, rings+int64(setup[5]>>32))) // This is the tail of the submissions.
+			m.round(func() {})
+			m.round(func() {})
+			if m.call(unix.SYS_IO_URING_ENTER, ring, 1) != 1 {
+				t.Fatal("the ring has taken no request")
 			}
-			if kept := must(m.stage.store.data(Arena)); kept != nil {
-				t.Error("the target still has", kept)
+			if sent := m.expectEqual(); sent > 4*size {
+				t.Errorf("the freeze has sent %d MiB", sent>>20)
 			}
 		})
 	}
@@ -330,9 +352,12 @@ func TestAnOutsidersWriteIsNotMissed(t *testing.T) {
 	must(0, mem.Close())
 	m.round(func() {})
 	m.expectEqual()
-	must(0, m.Process.Signal(unix.SIGCONT))
+}
 
-	// This one takes hold of a page, and then waits for its own data.
+// The writer takes hold of a page, and then waits for its own data.
+func TestAnOutsidersSlowWriteIsNotMissed(t *testing.T) {
+	m := newMirror(t)
+	m.round(func() {})
 	data := must(unix.Mmap(-1, 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
 	fd, _, _ := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
 	faults, written := &userfault{File: os.NewFile(fd, "userfaultfd")}, make(chan int)
@@ -342,11 +367,11 @@ func TestAnOutsidersWriteIsNotMissed(t *testing.T) {
 		written <- must(unix.ProcessVMWritev(m.Process.Pid, []unix.Iovec{{Base: &data[0], Len: page}}, []unix.RemoteIovec{{Base: base, Len: page}}, 0))
 	}()
 	must(faults.Read(make([]byte, 32)))
-	if m.round(func() {}); !strings.Contains(fmt.Sprint(m.source.GaveUp()), "another process") {
-		t.Error("got", m.source.GaveUp())
-	}
+	m.round(func() {})
+	m.round(func() {})
 	must(0, faults.Close())
 	<-written
+	m.expectEqual()
 }
 
 func TestProcShowsTheSettingsOfAreasToo(t *testing.T) {

@@ -18,6 +18,8 @@ type change struct {
 	drop []Span // in the arena
 	// protect, if set, forgets the writes so far to a span that is yet to be read.
 	protect func(Span)
+	// pinned, if set, returns the pages of such a span that may change unseen after the reading.
+	pinned func(Span) set
 }
 
 // unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a

@@ -22,6 +22,8 @@ type tracker struct {
 	mem     *os.File
 	pagemap pagemap
 	faults  *userfault
+	// mayPin says that the process has been seen with the means to pin its pages.
+	mayPin bool
 
 	staging
 	overlay staging      // of the pages in pools that it neither supplies nor borrows
@@ -213,7 +215,7 @@ func changesOf(all []*findings) (changes []change) {
 // update returns the change that leaves a staging with some pages, in some runs.
 func (f *findings) update(s *staging, runs []Staged, pages set) change {
 	kept := s.held.within(pages).minus(displaced(s.runs, runs))
-	c := change{staging: s, read: f.read, send: pages.minus(kept.within(f.clean).minus(s.stale)), drop: s.unwanted(kept), protect: f.protect}
+	c := change{staging: s, read: f.read, send: pages.minus(kept.within(f.clean).minus(s.stale)), drop: s.unwanted(kept), protect: f.protect, pinned: f.pinned}
 	s.runs, s.held, s.stale = runs, pages, nil
 	return c
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // One call of process_vm_readv could read many scattered words, but it leaves the memory marked as pinned, and
-// checkNoOutsider could then fail any later move. A BPF program reads them without that, several times as fast as /proc does.
+// every later round would then look for pins. A BPF program reads them without that, several times as fast as /proc does.
 
 // wordsAtOnce is how many one run reads.
 const wordsAtOnce = 64

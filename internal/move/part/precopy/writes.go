@@ -13,7 +13,7 @@ import (
 type Writes struct {
 	tracker *tracker
 	kernel  *kernel
-	// held has the pages that the copy has been given, and stale those of them that could not be read.
+	// held has the pages that the copy has been given, and stale those of them that could not be read, or were pinned.
 	held, stale set
 	copies      fileCopies
 	// long has the long runs of anonymous pages that this round has yet to protect again.
@@ -153,12 +153,12 @@ func (w *Writes) check(found *findings, frozen bool) error {
 }
 
 func (w *Writes) checkNoPins() error {
-	if err := w.kernel.checkNoPins(w.tracker.PID); err != nil {
+	pins, err := w.kernel.findHazards(w.tracker.PID)
+	if err != nil {
 		return Untracked(err.Error())
 	}
-	if err := w.kernel.checkNoOutsider(w.tracker); err != nil {
-		return Untracked("cannot be followed: " + err.Error())
-	}
+	w.tracker.mayPin = w.tracker.mayPin || pins
+	w.tracker.awaitOutsiders()
 	return nil
 }
 
@@ -185,6 +185,9 @@ func (w *Writes) ProtectAgain(upTo uint64) error {
 func (w *Writes) Read(spans []Span, b []byte) bool {
 	whole := true
 	for _, s := range spans {
+		if !w.frozen {
+			w.stale = append(w.stale, w.tracker.pinned(s)...)
+		}
 		if !w.tracker.read(s, b[:s.Size()]) {
 			w.stale, whole = append(w.stale, s), false
 		} else if !w.frozen {

@@ -249,8 +249,8 @@ static void dropped_pages(void) {
 	}
 }
 
-static void direct_reads(void) {
-	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/exe", O_RDONLY | O_DIRECT) < 0) unsupported();
+static void own_memory(void) {
+	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/mem", O_RDWR) < 0) unsupported();
 }
 
 static void divided_area(void) {
@@ -513,7 +513,7 @@ int main(int argc, char **argv) {
 	KIND(mapped_locks);
 	KIND(late_locks);
 	KIND(dropped_pages);
-	KIND(direct_reads);
+	KIND(own_memory);
 	KIND(divided_area);
 	KIND(new_divided_areas);
 	KIND(timed_waits);
