@@ -119,8 +119,6 @@ func newIterator[T any](b *peek.Builder, kind string, offset int16, structure st
 // of finds nothing if the process has gone.
 func (i iterator[T]) of(pid int) ([]T, error) { return peek.OfProcess[T](i.program, pid) }
 
-func (i iterator[T]) ofThread(tid int) ([]T, error) { return peek.OfThread[T](i.program, tid) }
-
 // bytesOf is for types that have no pointers.
 func bytesOf[T any](all []T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), uintptr(len(all))*unsafe.Sizeof(*new(T)))
