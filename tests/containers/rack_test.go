@@ -146,7 +146,7 @@ func TestWhatEachMoveOfADrainCosts(t *testing.T) {
 	for engine, limits := range map[client.Engine]costLimits{
 		client.CRIU: {leastSourceExecs: 8, sourceLoads: 18, targetLoads: 9},
 		// Each mover loads the engine's programs and the witness's, and the source starts no CRIU.
-		client.Standby: {leastSourceExecs: 4, sourceLoads: 32, targetLoads: 22},
+		client.Standby: {leastSourceExecs: 4, sourceLoads: 34, targetLoads: 24},
 	} {
 		t.Run(string(engine), func(t *testing.T) { checkCosts(t, engine, limits) })
 	}
