@@ -57,7 +57,14 @@ Three ways in which the copy's areas could never merge again, so that `mremap` f
 
 `ITIMER_REAL` may fire in either copy at any moment of the freeze. It is read after the signals that wait, and one that has fired since is set to fire at once, where its two signals become one. The witness compares "set, or its signal waits", and neither by itself. A row with a period of 1.5 ms tests that.
 
-POSIX timers are still refused, in the first round. Their signals do not merge, and carry counts of overruns, so they need their own protocol. None of the benchmark's servers has one.
+A POSIX timer's signals do not merge, and carry counts of overruns. But a stopped process takes none, so a timer's only change is to fire once, and that leaves its deadline as it was. The copy gets that deadline even if it has passed, and no copy of the signal. It fires at once, and its own kernel counts the overruns in the right phase. The witness compares "set, or its signal waits" here too.
+
+| Not exact | What happens |
+|---|---|
+| The last signal that was taken had overruns, which `timer_getoverrun` still shows and no call sets | The witness refuses. |
+| A timer has been set again while its signal waits, or one of processor time has fired | Refused. |
+| A timer's signal waits ahead of another sender's, with the same real-time number | It comes after that. |
+| A periodic timer of `CLOCK_REALTIME` with a relative time has come due | It is set by the time of day from then on, as under CRIU. |
 
 ## Clocks
 
@@ -81,7 +88,7 @@ Under `runc` and containerd, redis, memcached, the JVM, Node 20 and the SQLite s
 
 ## Still refused, and so left to CRIU
 
-POSIX timers, `mlock`, named areas, shared anonymous memory, memfds and deleted files, inotify, io_uring, UDP and named Unix sockets, `O_DIRECT`, the subreaper flag, barriers to speculation, children, and a vDSO with other code. Named areas could not be tested, since this kernel lacks them.
+`mlock`, named areas, shared anonymous memory, memfds and deleted files, inotify, io_uring, UDP and named Unix sockets, `O_DIRECT`, the subreaper flag, barriers to speculation, children, and a vDSO with other code. Named areas could not be tested, since this kernel lacks them.
 
 ## Still wrong
 

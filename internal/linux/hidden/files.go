@@ -216,7 +216,6 @@ var (
 // EndedPeer returns the id that SO_PEERCRED gives a thread for a socket, if that id's process has
 // ended and been collected. Otherwise it returns zero.
 func (t Thread) EndedPeer(f File) (int, error) {
-	const upidSize = 16
 	if f.address == 0 {
 		return 0, f.err
 	}

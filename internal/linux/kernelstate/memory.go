@@ -64,6 +64,9 @@ func (m *memory) remember(r request) {
 	*m.slot(r.address) = copied{r.address, m.releases, r.offset, r.size}
 }
 
+// forget has the next read of an address copy it again.
+func (m *memory) forget(address uint64) { *m.slot(address) = copied{} }
+
 // cached returns what has been copied from an address since the last release, or nil.
 func (m *memory) cached(address uint64) []byte {
 	if c := m.slot(address); c.address == address && c.release == m.releases {

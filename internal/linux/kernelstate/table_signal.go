@@ -32,9 +32,19 @@ func alarmIsDue(s scope) link {
 	if !isNew {
 		isSet = s.member("real_timer.state")
 	}
-	pending := s.member("shared_pending.signal")
-	return link{stream: liveStream, number: func(_ *walker, o object) uint64 {
-		return min(isSet.in(o.raw), 1) | pending.in(o.raw)>>(unix.SIGALRM-1)&1
+	pending, q := s.member("shared_pending.signal"), newQueueReader(s, "shared_pending.list")
+	return link{stream: liveStream, number: func(w *walker, o object) uint64 {
+		waits := pending.in(o.raw) >> (unix.SIGALRM - 1) & 1
+		for _, queued := range w.list(o, q.head, q.node) {
+			if w.value(queued, q.signal) != uint64(unix.SIGALRM) {
+				continue
+			}
+			if q.isTimersOwn(w, queued) { // Any other sender's would have come before it.
+				waits = 0
+			}
+			break
+		}
+		return min(isSet.in(o.raw), 1) | waits
 	}}
 }
 

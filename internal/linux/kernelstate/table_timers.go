@@ -16,23 +16,53 @@ var posixTimerTable = table{
 	rules: []rule{
 		derived("target", "it_pid it_process", "The process knows the thread to be signalled by number.", pidAt("it_pid", 0)),
 		derived("signal", "sigq", "The signal's number and value are compared. The rest of it is filled in when it is sent.", timerSignal),
-		live("it_status it_active it_overrun it_overrun_last", "They change when the timer fires."),
-		carried("it", "It has the deadline, by the host's clock or the process's."),
+		derived("is_set", "it_status it_active", "It may fire in either copy at any moment, so it counts as set until its signal is taken.", timerIsDue),
+		live("it_overrun_last", "It is what timer_getoverrun returns, and changes when a signal is taken."),
+		carried("it it_overrun", "They have the deadline, by the host's clock or the process's, and the ticks that have been counted since."),
 		ignored("it_signal_seq it_sigqueue_seq it_requeue_pending it_sig_periodic", "They tell the kernel whether a queued signal is stale."),
 		ignored("it_signal kclock", "They follow from the process and from it_clock."),
 	},
 }
 
+// signalOfTimer returns what finds the address of a timer's sigqueue.
+func signalOfTimer(s scope) func(timer object) uint64 {
+	at := s.member("sigq")
+	return func(timer object) uint64 {
+		if at.Width == 64 { // Before Linux 6.13 the timer has only a pointer.
+			return at.in(timer.raw)
+		}
+		return at.address(timer.address)
+	}
+}
+
 func timerSignal(s scope) link {
 	queued := s.of("sigqueue")
-	at, number, value := s.member("sigq"), queued.member("info.si_signo"), queued.member("info._sifields._timer._sigval")
+	find, number, value := signalOfTimer(s), queued.member("info.si_signo"), queued.member("info._sifields._timer._sigval")
 	size := queued.size()
 	return link{text: func(w *walker, o object) []byte {
-		address := at.address(o.address)
-		if at.Width == 64 { // Before Linux 6.13 the timer has only a pointer.
-			address = at.in(o.raw)
-		}
-		raw := w.read(address, size)
+		raw := w.read(find(o), size)
 		return append([]byte{byte(number.in(raw))}, value.bytes(raw)...)
+	}}
+}
+
+// timerIsDue leaves out a timer that sends no signal. Kernels differ on its state, and only its deadline shows.
+func timerIsDue(s scope) link {
+	const silent = 1 // This is SIGEV_NONE.
+	find, node := signalOfTimer(s), s.of("sigqueue").member("list")
+	state, notify, running := s.member("it_status|it_active"), s.member("it_sigev_notify"), s.of("hrtimer_clock_base").member("running")
+	clock, timer, base := s.member("it_clock"), s.member("it.real.timer"), s.member("it.real.timer.base")
+	return link{stream: liveStream, number: func(w *walker, o object) uint64 {
+		if notify.in(o.raw) == silent {
+			return 0
+		}
+		if state.in(o.raw) != 0 {
+			return 1
+		}
+		// One that fires clears its state before it queues its signal, so these must be read afresh, and in this order.
+		isFiring := int32(clock.in(o.raw)) >= 0 && w.fresh(running.address(base.in(o.raw))) == timer.address(o.address)
+		if link := node.address(find(o)); isFiring || w.fresh(link) != link {
+			return 1
+		}
+		return 0
 	}}
 }

@@ -118,6 +118,12 @@ func (w *walker) value(structure uint64, member place) uint64 {
 	return first.in(w.read(member.address(structure), int(first.Offset+first.Width+7)/8))
 }
 
+// fresh reads a word now, though an earlier copy may have it.
+func (w *walker) fresh(address uint64) uint64 {
+	w.memory.forget(address)
+	return binary.LittleEndian.Uint64(w.read(address, 8))
+}
+
 // cString returns the text at an address. It reads aligned pieces, so that it never reads into the next page in vain.
 func (w *walker) cString(address uint64) []byte {
 	const piece, longest = 64, 4096

@@ -9,7 +9,9 @@ import (
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/timens"
 	"golang.org/x/sys/unix"
+
 	"google.golang.org/protobuf/encoding/prototext"
+	"perch.example/perch/internal/linux/hidden"
 )
 
 func TestTheSourcesClockGoesByItsQuickestReading(t *testing.T) {
@@ -62,7 +64,7 @@ func TestAPeriodicTimerIsSetAgainADayLater(t *testing.T) {
 	must(0, unix.TimerfdSettime(fd, unix.TFD_TIMER_ABSTIME, &hourly, nil))
 	await(fd, unix.POLLIN)
 	var carried timer
-	must(0, carried.read(fd))
+	must(0, carried.read(fd, hidden.File{}))
 	must(0, carried.set(fd, sourceClock{behind: instant(-24*time.Hour - 30*time.Minute)}))
 	var ticks [8]byte
 	must(unix.Read(fd, ticks[:]))

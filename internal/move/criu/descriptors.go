@@ -225,7 +225,9 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 			return d.borrow(func(fd int) error { return checkNoEvents(fd, false) })
 		case d.name == "anon_inode:[timerfd]":
 			found.Timers = append(found.Timers, timer{Process: d.process.ownID, FD: d.number})
-			return d.borrow(found.Timers[len(found.Timers)-1].read)
+			return d.borrow(func(fd int) error {
+				return found.Timers[len(found.Timers)-1].read(fd, found.view.of(d.pid).File(d.number))
+			})
 		case d.isSocket() && !seen[d.name]:
 			seen[d.name] = true
 			return d.borrow(func(fd int) error {

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/hidden"
 )
 
 // A timer is a timerfd. CRIU leaves the freeze out of each, and 4.2 stops some and starts others, so all are set again.
@@ -23,11 +25,16 @@ type timer struct {
 // setTicks is TFD_IOC_SET_TICKS, which package unix lacks.
 const setTicks = 0x40085400
 
-func (t *timer) read(fd int) error {
+// read takes a copy of a descriptor, and its file.
+func (t *timer) read(fd int, file hidden.File) error {
 	// A periodic timer rests once it has fired. Asking for its time counts the ticks since, and starts it again.
 	var setting unix.ItimerSpec
 	if err := unix.TimerfdGettime(fd, &setting); err != nil {
 		return os.NewSyscallError("timerfd_gettime", err)
+	}
+	schedule, _, err := file.Timer() // One that is due has no time left, and yet no tick.
+	if err != nil {
+		return err
 	}
 	info, err := os.ReadFile("/proc/self/fdinfo/" + strconv.Itoa(fd)) // which has the ticks and the time as of one moment
 	if err != nil {
@@ -40,7 +47,7 @@ func (t *timer) read(fd int) error {
 	}
 	t.Period = time.Duration(setting.Interval.Nano())
 	resting := t.Period > 0 && t.Ticks > 0
-	firing := t.Ticks == 0 && setting.Value.Nano() > 0
+	firing := t.Ticks == 0 && (schedule.IsSet || setting.Value.Nano() > 0)
 	if left.Nano() > 0 || firing {
 		t.Next = after(time.Duration(left.Nano()))
 	} else if resting {

@@ -64,6 +64,11 @@ func readRealAlarm(s *Source) ([]alarm, error) {
 			return nil, err
 		}
 		r, hasFired := &now.Alarms, (now.Pending&^s.process.Pending)>>(unix.SIGALRM-1)&1 != 0
+		if hasFired && now.NextTimerID != 0 { // That signal may be a POSIX timer's.
+			if hasFired, err = s.engine.probe.ThreadAt(now.Address).AwaitsAlarm(); err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case r.IsSet != 0:
 			offsets, err := clockOffsets(s.pid)

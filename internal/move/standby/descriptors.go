@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/hidden"
 )
 
 // A fileRecord is a descriptor and its open file. Each of its last parts means something for only one type of file.
@@ -30,8 +32,8 @@ type fileRecord struct {
 	Opener opener
 
 	EventFlags uint64 `kernel:"private_data>eventfd_ctx:flags"`
-	TimerClock uint64 `kernel:"private_data>timerfd_ctx:clockid"`
 	SignalMask uint64 `kernel:"private_data>signalfd_ctx:sigmask"`
+	Timer      timerRecord
 	Pipe       pipeRecord
 	Socket     socketRecord
 }
@@ -153,6 +155,11 @@ func (s *Source) claim(r *fileRecord) openFile {
 		}
 	}
 	return nil
+}
+
+// fileAt leads to what a record lacks.
+func (s *Source) fileAt(r *fileRecord) hidden.File {
+	return s.engine.probe.ThreadAt(0).FileAt(r.Address)
 }
 
 // infoLines returns the rest of each line that starts with a key, in what /proc says of a descriptor.

@@ -72,7 +72,7 @@ func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
 	f.Offset, f.Size, f.Regular = r.Offset, info.Size(), info.Mode().IsRegular()
 	const advised = 1<<12 | 1<<23 // These are FMODE_RANDOM and FMODE_NOREUSE.
 	if r.Use&advised != 0 {
-		if f.Advice, err = s.engine.probe.ThreadAt(0).FileAt(r.Address).Advice(); err != nil {
+		if f.Advice, err = s.fileAt(r).Advice(); err != nil {
 			return err
 		}
 	}

@@ -90,6 +90,7 @@ func newKinds() []namedKind {
 		{"children", new(orphanKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"alarms", new(alarmKind)},
+		{"POSIX timers", new(timerKind)}, // Their signals come last, since an earlier one would swallow another sender's.
 		{"registers", new(registerKind)}, // This takes the stub away, so no later kind can make calls.
 		{"clocks", ofRoot{new(clockKind)}},
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.

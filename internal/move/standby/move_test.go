@@ -64,7 +64,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{kind: "cpu-timer", shows: "900"},
 		{kind: "socketpair", shows: "1"},
 		{"seccomp", "0", "Seccomp"},
-		{"posix-timer", "0", "POSIX timer"},
+		{kind: "posix-timer", shows: "0"},
 		{kind: "alarm", shows: "0"},
 		{"inotify", "0", "inotify"},
 		{kind: "child", shows: "0"},

@@ -31,12 +31,10 @@ type processRecord struct {
 	ProtectionKeys uint64 `kernel:"mm.context.pkey_allocation_map|"`
 	IsSubreaper    uint64 `kernel:"(bit)signal>signal_struct:is_child_subreaper"`
 	// NextID is where its PID namespace will look for a free id.
-	NextID    uint64 `kernel:"nsproxy.pid_ns_for_children.idr.idr_next"`
-	TableSize uint64 `kernel:"files.fdt.max_fds"`
-	// Before Linux 6.13 the timers are in a circular list, whose head points to itself if it is empty.
-	Timer        uint64 `kernel:"signal.posix_timers.first|"`
-	OldTimer     uint64 `kernel:"signal.posix_timers.next|"`
-	OldNextTimer uint64 `kernel:"signal.posix_timers.next.next|"`
+	NextID      uint64 `kernel:"nsproxy.pid_ns_for_children.idr.idr_next"`
+	TableSize   uint64 `kernel:"files.fdt.max_fds"`
+	NextTimerID uint64 `kernel:"signal.next_posix_timer_id"`
+	Address     uint64 `kernel:"(address)"`
 }
 
 // processFixed is what no kind carries, so the standby must have the same from its start.
@@ -135,9 +133,6 @@ type processMessage struct {
 func (*processKind) send(s *Source) (err error) {
 	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
 		return err
-	}
-	if s.process.Timer != 0 || s.process.OldTimer != s.process.OldNextTimer {
-		return refuse("it has a POSIX timer")
 	}
 	if s.process.SignalFlags&stoppedByJobControl != 0 {
 		return refuse("job control has stopped it")

@@ -4,6 +4,7 @@ package standby
 
 import (
 	"cmp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -71,7 +72,7 @@ func (signalKind) send(s *Source) error {
 		if pending != 0 {
 			return refuse("the signals %#x wait without their details", pending)
 		}
-		queues = append(queues, signalQueue{ownID, signals})
+		queues = append(queues, signalQueue{ownID, slices.DeleteFunc(signals, isTimersOwn)})
 		return nil
 	}
 	if err := read(s.pid, 0, s.process.Pending); err != nil {

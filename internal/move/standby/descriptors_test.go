@@ -1,0 +1,52 @@
+//go:build amd64
+
+package standby
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+)
+
+// copyEveryType is copyFiles for a volume that may have sockets and pipes.
+func (c *container) copyEveryType() error {
+	if out, err := exec.Command("cp", "-a", "--remove-destination", c.oldVolume+"/.", c.volume).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
+}
+
+// A row with a refusal must still have its state afterwards.
+func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
+	const root, nobody = 0, 65534
+	program := compile(t, "descriptors")
+	check(os.Chmod(filepath.Dir(filepath.Dir(program)), 0o755))
+	for _, row := range []struct {
+		kind    string
+		user    uint32
+		refusal string
+	}{
+		{kind: "due-timer-files", user: nobody},
+		{kind: "counting-timer-files", user: nobody},
+		{kind: "posix-timers", user: nobody},
+		{kind: "due-posix-timers", user: nobody},
+	} {
+		t.Run(row.kind, func(t *testing.T) {
+			k, c := startContainer(t, row.user, program, row.kind)
+			k.expectKept()
+			for range 2 {
+				k.target.AwaitFiles = sync.OnceValue(c.copyEveryType)
+				if row.refusal != "" {
+					k.mustRefuse(row.refusal)
+					k.expectKept()
+					return
+				}
+				k.moveContainer(c)
+				k.expectKept()
+			}
+		})
+	}
+}
