@@ -73,6 +73,8 @@ func (c *Core) apply(e *pb.Entry) {
 	switch {
 	case command:
 		c.commandApplied(result)
+	case changesPin(e):
+		c.applyPin(e)
 	case changesRoster(e):
 		change, next, err := roster.ParseChange(e.GetData())
 		if err != nil {

@@ -133,6 +133,8 @@ func (c *Core) ownReport() *report {
 		undialable: c.peersThat(func(p *peer) bool { return p.undialable }), forks: c.peersThat(func(p *peer) bool { return p.verdict == forked }),
 	}
 	r.lastIndex, r.lastTerm = c.log.last()
+	r.pin = c.bindingPin()
+	r.pinIsWhole = c.seemsWhole(r.pin)
 	if !c.recovery.overrun {
 		r.applied, r.appliedTerm, r.digest, r.revision = c.applied, c.appliedTerm, c.cfg.Machine.Digest(), c.cfg.Machine.Revision()
 	}

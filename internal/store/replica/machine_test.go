@@ -71,5 +71,6 @@ func (l *ledger) Restore(r io.Reader) (func(), error) {
 	}, errors.Join(err, binary.Read(r, binary.LittleEndian, values))
 }
 
+func (l *ledger) MayPin() bool     { return true }
 func (l *ledger) Digest() uint64   { return l.digest }
 func (l *ledger) Revision() uint64 { return uint64(len(l.values)) * (l.weight + 1) }

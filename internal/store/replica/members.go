@@ -148,9 +148,9 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 
 func (c *Core) keepsMajority(joint roster.Roster) bool { return joint.Settled().Majority(c.alive) }
 
-// manageMembers proposes the next change of the roster, if one is called for.
+// manageMembers proposes the next change of the pin or the roster, if one is called for.
 func (c *Core) manageMembers() {
-	if !c.established() || !c.serving || c.change.proposing {
+	if !c.established() || !c.serving || c.change.proposing || !c.managePin() {
 		return
 	}
 	if next := c.nextRoster(); next != nil {

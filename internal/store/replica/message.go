@@ -139,6 +139,10 @@ type report struct {
 	pace  time.Duration // of its disk
 	// The replicas that it cannot open new connections to, and those whose commits contradict its own.
 	undialable, forks []addr.Locator
+
+	// The pin that binds it, if any, and whether enough of its witnesses have lately said that it is not broken.
+	pin        roster.Pin
+	pinIsWhole bool
 }
 
 func (r *report) append(b []byte) []byte {
@@ -152,7 +156,11 @@ func (r *report) append(b []byte) []byte {
 	}
 	b = r.plan.members.Append(r.roster.Append(r.lastRoster.Append(b)))
 	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching, r.offers, r.named)
-	return packed.AppendBlob(b, []byte(r.waiting[:min(len(r.waiting), maxReason)]))
+	b = packed.AppendBlob(b, []byte(r.waiting[:min(len(r.waiting), maxReason)]))
+	if r.pin.Phase == roster.Unpinned {
+		return b
+	}
+	return packed.AppendBools(r.pin.Append(b), r.pinIsWhole)
 }
 
 func readReport(in *packed.Reader) *report {
@@ -166,6 +174,9 @@ func readReport(in *packed.Reader) *report {
 	r.lastRoster, r.roster, r.plan.members = roster.Read(in), roster.Read(in), roster.Read(in)
 	r.suspect, r.vouched, r.fetching, r.offers, r.named = in.Bool(), in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	r.waiting = string(in.Blob())
+	if r.pin = roster.ReadPin(in); r.pin.Phase != roster.Unpinned {
+		r.pinIsWhole = in.Bool()
+	}
 	if r.id == raft.None || raft.IsLocalMsgTarget(r.id) || len(r.waiting) > maxReason {
 		in.Failf("report with a bad id or reason")
 	}

@@ -73,6 +73,9 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 	} else if p != nil {
 		p.raftID = m.GetFrom()
 	}
+	if raft.IsResponseMsg(m.GetType()) && !c.mayCount(from) {
+		return
+	}
 	switch m.GetType() {
 	case pb.MsgSnap:
 		c.heardLeader(m.GetTerm())
@@ -148,6 +151,7 @@ func (c *Core) handleReady() {
 	}
 	if len(ready.Entries) > 0 {
 		c.log.append(ready.Entries)
+		c.pinning.pending = c.pinning.pending || slices.ContainsFunc(ready.Entries, changesPin)
 		c.disk.dirty, c.disk.entries = true, append(c.disk.entries, ready.Entries...)
 	}
 	for _, m := range ready.Messages {

@@ -17,7 +17,7 @@ import (
 // When the member ids that are still in use make no majority, the replicas start a
 // new era:
 //
-//  1. Each sees that all are present, gives up its id for a fresh one, and stops.
+//  1. Each sees that all are present, or all of a pin, gives up its id for a fresh one, and stops.
 //  2. The one with the best log publishes a plan: an era and a term above any that
 //     were reported, and the fresh ids.
 //  3. Each saves that era and term, if it is still stopped under the id in the plan.
@@ -114,7 +114,7 @@ func (c *Core) Vouch(now time.Time) error {
 		return errors.New("the disks in reach come from different inits or restores; vouch at a replica whose disk is wanted")
 	case !v.majorityPresent():
 		return fmt.Errorf("a majority must be running, with empty disks if need be; %s did not answer", list(v.absent))
-	case v.viable():
+	case v.viable() && v.heldBack() == nil:
 		return errors.New("a majority of the replicas is proven, so there is nothing to vouch for")
 	}
 	c.logger.Warn("an operator has vouched for the disks")
@@ -289,6 +289,7 @@ func (c *Core) makePlan(v *survey) {
 	default:
 		next.era = c.nextEra(above, v.best)
 		*p = next
+		c.witnesses.plans++
 	}
 }
 
@@ -316,6 +317,9 @@ func (c *Core) found(v *survey) {
 	p := r.plan
 	unsaved := func(s *sighting) bool { return s.phase != stopped || s.promise != p.era || s.founder != c.saved.ID }
 	if p.era == 0 || slices.ContainsFunc(v.party, unsaved) || (v.self.lastIndex > firstIndex || len(v.party) == 1) && c.clock < witnessWait {
+		return
+	}
+	if len(v.absent) > 0 && !v.vouched && !c.provedWhole(v.self.pin) {
 		return
 	}
 	if c.offering() {
@@ -364,7 +368,7 @@ func (c *Core) found(v *survey) {
 	if c.roster.Joint() { // the era ends the change
 		c.changes = c.changes.After(c.roster, c.roster.Settled())
 	}
-	c.logger.Info("founding an era", "era", s.Era, "index", s.Index, "vouched", v.vouched)
+	c.logger.Info("founding an era", "era", s.Era, "index", s.Index, "vouched", v.vouched, "absent", list(v.absent))
 	c.saveEra(s)
 }
 

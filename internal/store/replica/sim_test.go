@@ -29,6 +29,8 @@ type chaos struct {
 	rivals  map[*node]*vfs.Mem // disks from before the store grew, or was restored
 	blocked map[[2]*node]bool
 	healed  bool
+	// unwitnessed: routers remember no revision, which would hide a replica's mistake.
+	unwitnessed bool
 }
 
 func TestSimulation(t *testing.T) {
@@ -167,7 +169,11 @@ func (c *chaos) storm() {
 		c.run(c.upTo(gap))
 		c.strike()
 	}
+	c.heal()
+}
 
+// heal ends every fault, and waits for the store to be whole.
+func (c *chaos) heal() {
 	c.healed, c.loss, c.drop = true, 0, nil
 	for _, n := range c.nodes {
 		n.data.Fail(0, nil)
@@ -212,7 +218,7 @@ func (c *chaos) load() {
 			}
 			n.read()
 		}
-		if c.rng.IntN(20) == 0 {
+		if c.rng.IntN(20) == 0 && !c.unwitnessed {
 			n.Witness(uint64(len(c.history)))
 		}
 	}

@@ -86,7 +86,7 @@ func (c *Core) owed(s wal.Snapshot) (most int64) {
 // writeSnapshot saves the state machine as it is now.
 func (c *Core) writeSnapshot(dir vfs.FS, s wal.Snapshot, done func(wal.Snapshot, error)) {
 	s.ID, s.Digest = wal.SnapshotID(c.freshID()), c.cfg.Machine.Digest()
-	s.Changes, s.SeatedAt = c.changes, c.seatedAt
+	s.Changes, s.SeatedAt, s.Pin = c.changes, c.seatedAt, c.pinning.applied
 	write := c.cfg.Machine.Snapshot()
 	c.background(func() (err error) {
 		s, err = wal.WriteSnapshot(dir, s, func(w io.Writer) error { return write(untilClosed{w, c}) })
@@ -148,6 +148,7 @@ func (c *Core) adopt(s wal.Snapshot, install func()) error {
 	c.base, c.log = s, memLog{prevIndex: s.Index, prevTerm: s.Term}
 	c.applied, c.appliedTerm, c.roster, c.rosterIndex = s.Index, s.Term, s.Roster, s.Index
 	c.changes, c.seatedAt = s.Changes, cmp.Or(s.SeatedAt, s.Index)
+	c.pinning.applied, c.pinning.pending = s.Pin, true // entries may be put back after it
 	c.digests.reset(s.Index, digest)
 	c.snapshots.growth, c.snapshots.fetchErr = 0, nil
 	return nil

@@ -109,7 +109,7 @@ func (v *survey) majorityPresent() bool {
 
 // gathered reports whether enough replicas are present to start an era.
 func (v *survey) gathered() bool {
-	return v.best.lastIndex > 0 && (len(v.absent) == 0 || v.vouched && v.majorityPresent())
+	return v.best.lastIndex > 0 && (len(v.absent) == 0 || v.vouched && v.majorityPresent() || v.pinned())
 }
 
 // spoiled reports whether a replica's disk visibly cannot speak for what it once saved.

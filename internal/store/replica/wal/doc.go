@@ -12,7 +12,7 @@
 //     commit index, promised era, two flags, and entries (index, term, type, data), which replace any at or after
 //     their index.
 //   - snapshot-ID: A frame with era, index, term, digest, members, the entries that a founder took over uncommitted,
-//     and from version 2 the last changes of members, and the index of the latest. Then the state machine's
+//     and from version 2 the last changes of members, the index of the latest, and any pin. Then the state machine's
 //     bytes, and a CRC-32C of the whole file.
 //   - mark: One frame: boot id, member id, last serial synced, last serial issued.
 //   - uptimes: One frame, "perch uptimes": boot id, and the replica's note.

@@ -39,6 +39,7 @@ type Snapshot struct {
 	Changes          roster.Changes
 	// SeatedAt is the index of the entry that last changed the voters' addresses, or 0 if that is not known.
 	SeatedAt uint64
+	Pin      roster.Pin
 	// Adopted holds, in the first snapshot of an era, the entries that it includes
 	// though they were not known to be committed. They are a record, and never applied.
 	Adopted []*pb.Entry
@@ -52,7 +53,7 @@ type Snapshot struct {
 func (s Snapshot) header() []byte {
 	return appendHead(nil, snapshotMagic, func(b []byte) []byte {
 		b = appendEntries(s.Roster.Append(packed.AppendUints(b, s.Era, s.Index, s.Term, s.Digest)), s.Adopted)
-		return packed.AppendUints(s.Changes.Append(b), s.SeatedAt)
+		return s.Pin.Append(packed.AppendUints(s.Changes.Append(b), s.SeatedAt))
 	})
 }
 
@@ -65,7 +66,7 @@ func parseSnapshotHeader(data []byte) (Snapshot, error) {
 	s := Snapshot{Era: in.Uint(), Index: in.Uint(), Term: in.Uint(), Digest: in.Uint(),
 		Roster: roster.Read(in), Adopted: readEntries(in), start: int64(len(data) - len(rest))}
 	if in.Len() > 0 {
-		s.Changes, s.SeatedAt = roster.ReadChanges(in), in.Uint()
+		s.Changes, s.SeatedAt, s.Pin = roster.ReadChanges(in), in.Uint(), roster.ReadPin(in)
 	}
 	if err := in.Finish(); err != nil {
 		return Snapshot{}, fmt.Errorf("%w: snapshot header: %w", ErrDamaged, err)
