@@ -59,6 +59,9 @@ func TestStreamsToADeletedTaskFailPromptly(t *testing.T) {
 	echo := c.create(host.EchoKind, b)
 	used, idle := must(a.Dial(c.ctx, echo)), must(a.Dial(c.ctx, echo))
 	must(c.scheduler.DeleteTasks(c.ctx, client.DeleteRequest{IDs: []addr.ID{echo}}))
+	for b.Stats().Tasks > 0 && c.ctx.Err() == nil { // the store answers without a host that is 300 ms late
+		time.Sleep(time.Millisecond)
+	}
 	check(used.Send(c.ctx, []byte("anyone?")))
 	for _, conn := range []*host.Conn{used, idle} {
 		if _, err := conn.Receive(c.ctx); !errors.Is(err, host.ErrPeerGone) {

@@ -103,7 +103,7 @@ bugs:
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
+      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if the routers restart in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang

@@ -18,6 +18,10 @@
 //     needs those replicas or the network back, never a vouch.
 //   - At most f rebooted, or lost or damaged their disks: Each catches up without a vote, then takes its seat back.
 //     This needs the others to be running.
+//   - f have been absent for a second, and some or all of the rest reboot: They start again from the best log. This
+//     needs all of those, and the routers that witness their pin.
+//   - f have been absent for a second, and one returns as another leaves: It carries on. This needs those routers too,
+//     or a vouch.
 //   - More than f rebooted, as in a power cut: All stop, and start again from the best log. This needs every
 //     replica; at most f bad disks.
 //   - The same, and one never returns: It waits, and "perch status" names the replica. This needs an empty replica
@@ -87,8 +91,8 @@
 //
 // When the ids still in use make no majority, Raft cannot go on, and the replicas found a new era:
 //
-//  1. Each sees that all are present, and all in its cluster.yaml if that lists twice as many. It gives up its id
-//     for a fresh one, and stops.
+//  1. Each sees that all are present, or all of a pin, and all in its cluster.yaml if that lists twice as many. It gives
+//     up its id for a fresh one, and stops.
 //  2. The one with the best log, by era, last term and last index, publishes a plan: an era and a term above any
 //     reported, and the fresh ids.
 //  3. Each saves that era and term, if it is still stopped under the id in the plan.
@@ -106,6 +110,20 @@
 //   - A majority that had no part in a later era overrules it, if that era has only a minority of their members, and
 //     its members were last changed at an earlier index than theirs. The replica that is overruled sets its log aside
 //     and rejoins as an empty one.
+//
+// # Pins
+//
+// An era needs every replica because the absent ones may hold the only good copy of a commit. A pin rules that out:
+//
+//  1. A leader that hears only a bare majority proposes a pin. That names them, and up to five routers as witnesses.
+//  2. A replica whose log has a pin counts only its members' votes and acknowledgements, and none if it is not one.
+//     So every commit is on all f + 1 of their disks, of which one is good.
+//  3. Once that is committed, a second entry seals the pin. Its members can then found an era alone, if enough
+//     witnesses say, after all have stopped, that it is not broken.
+//  4. When another replica returns, two entries end the pin. If a member cannot save them, half of the witnesses record
+//     that it is broken, and it binds no longer. The roster changes only while there is no pin.
+//
+// A witness keeps its record in memory. One that restarts is another witness, and the leader replaces the pin.
 //
 // # Histories
 //
