@@ -224,3 +224,10 @@ It failed once in CI with "the move ended early", and then in 3 of 960 runs on c
 It took the source's `Stop` for the moment of the release. Since a released copy became a checkpoint, `Stop` comes only after the commit, so the test raced with the end of a move that had nothing wrong with it. With the fix taken out of `Close`, it still passed.
 
 It now mutes the source as the target restores, and waits until the source has counted the freeze. Without the fix it loses the task in 3 runs of 3, and with it 1,440 crowded runs passed.
+
+## Two found by repeating jobs on crowded cores
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestStreamsToADeletedTaskFailPromptly` | The test was wrong. It sent as soon as the deletion was answered, but the store waits only 300 ms for a host. The starved host still ran the task, which echoed, and nothing was sent after that. | It waits until the host has stopped the task. `TestAnAnswerWaitsForTheTargetButNotForEver` checks the store's wait exactly. |
+| `restore-takes-a-listeners-address` | Its set-up builds with no network, and found a module for Windows only if an earlier job had fetched it. | `.ci/install` fetches every module. |
