@@ -4,6 +4,7 @@ package unixmsg
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -57,10 +58,20 @@ func (files Files) Close() {
 	}
 }
 
+// A Reader is a *net.UnixConn.
+type Reader interface {
+	ReadMsgUnix(body, control []byte) (n, controlLen, flags int, from *net.UnixAddr, err error)
+}
+
 // Receive reads what Send wrote. The caller must close the files.
-func Receive(conn *net.UnixConn, v any) (files Files, err error) {
+func Receive(conn Reader, v any) (files Files, err error) {
 	body, control := make([]byte, maxMessage), make([]byte, unix.CmsgSpace(4*maxFiles))
 	n, controlLen, _, _, err := conn.ReadMsgUnix(body, control)
+	// Linux looks for a message, and only then for the socket's end. A peer that sends and closes between the two looks seems
+	// to have sent nothing. No message can come after that, so a second read is right.
+	if errors.Is(err, io.EOF) {
+		n, controlLen, _, _, err = conn.ReadMsgUnix(body, control)
+	}
 	if err != nil {
 		return nil, err
 	}
