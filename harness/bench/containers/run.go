@@ -22,7 +22,8 @@ const (
 	// hung bounds each step of the set-up, and the check.
 	hung = 10 * time.Minute
 	// startLead lets every site hear of the traffic's start, and make its streams ready, before a write is due.
-	startLead = 200 * time.Millisecond
+	// The slowest of many sites hears later, so each adds leadPerSite.
+	startLead, leadPerSite = 200 * time.Millisecond, 10 * time.Millisecond
 )
 
 // A run is the coordinator's state.
@@ -155,7 +156,7 @@ func (r *run) startTraffic(ctx context.Context) (err error) {
 		return err
 	}
 	offsets := append([]history.Time{0}, r.clocks.Offsets...)
-	start := history.Now().Add(startLead)
+	start := history.Now().Add(startLead + time.Duration(len(r.parts))*leadPerSite)
 	r.began = start.Local()
 	_, err = opStartTraffic.onEach(ctx, r.parts, func(p part) history.Time { return start + offsets[p.index] })
 	if late := r.now(); err == nil && late > 0 {

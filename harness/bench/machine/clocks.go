@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/judge"
 )
@@ -27,28 +29,32 @@ type Clocks struct {
 	margins  []time.Duration
 }
 
-// CompareClocks measures each machine's offset, one at a time so that the round trips do not queue.
+// clocksAtOnce are measured side by side. More round trips would queue, and one at a time takes 20 s for 135 machines.
+const clocksAtOnce = 8
+
+// CompareClocks measures each machine's offset.
 func CompareClocks(ctx context.Context, machines []*Client) (*Clocks, error) {
-	c := &Clocks{machines: machines}
-	for _, m := range machines {
-		offset, margin, err := m.offset(ctx)
-		if err != nil {
-			return nil, err
-		}
-		c.Offsets, c.margins = append(c.Offsets, offset), append(c.margins, margin)
+	c := &Clocks{machines: machines, Offsets: make([]history.Time, len(machines)), margins: make([]time.Duration, len(machines))}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(clocksAtOnce)
+	for i, m := range machines {
+		group.Go(func() (err error) {
+			c.Offsets[i], c.margins[i], err = m.offset(ctx)
+			return err
+		})
 	}
-	return c, nil
+	return c, group.Wait()
 }
 
 // Check measures again, and returns the most by which two machines' corrected clocks can differ.
 func (c *Clocks) Check(ctx context.Context) (infos []ClockInfo, between time.Duration, err error) {
+	again, err := CompareClocks(ctx, c.machines)
+	if err != nil {
+		return nil, 0, err
+	}
 	var worst, second time.Duration
 	for i, m := range c.machines {
-		offset, margin, err := m.offset(ctx)
-		if err != nil {
-			return nil, 0, err
-		}
-		e := max(c.margins[i], margin+offset.Sub(c.Offsets[i]).Abs())
+		e := max(c.margins[i], again.margins[i]+again.Offsets[i].Sub(c.Offsets[i]).Abs())
 		worst, second = max(worst, e), max(second, min(worst, e))
 		if m.Name != "" {
 			infos = append(infos, ClockInfo{m.Name, judge.Millis(time.Duration(c.Offsets[i])), judge.Millis(e)})
