@@ -235,3 +235,28 @@ func TestADrainAwaitsItsSurveyOnlyIfThatDecidesWhatStartsFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestSourcesTakeFewMovesWhileEveryTargetIsBusy(t *testing.T) {
+	const sources, hosts, mostEach = 12, 20, 10
+	shape := small
+	shape.hosts = hosts
+	direct(t, shape, func(s stage) {
+		s.measure(func(addr.ID) wire.Assessment { return wire.Assessment{Size: memory(1)} }, slices.Repeat([]uint64{999}, hosts)...)
+		s.habitOf = func(addr.ID) habit { return habit{freeze: 50 * ms, restore: 250 * ms} }
+		var op state.StartDrain
+		for _, h := range s.hosts[:sources] {
+			s.startMany(h, 30)
+			op.Hosts = append(op.Hosts, h.name)
+		}
+		d := s.startDrain(&op, ignore)
+		s.demand(time.Minute, "every task to leave", func() bool {
+			open := 0
+			for _, h := range s.leader().core.Machine.Hosts() {
+				open += h.Outgoing()
+			}
+			s.expect(open <= sources*mostEach, "%d moves are open", open)
+			return s.stats.Changes[feed.TaskMoved] == sources*30
+		})
+		s.drained(d, state.Committed)
+	})
+}

@@ -18,6 +18,9 @@ const (
 	// No more moves prepare for a target for which heldPerTarget are held. The source still takes moves for other
 	// targets, until blockedAtOnce wait like that.
 	heldPerTarget, blockedAtOnce = 2, 8
+	// Nor does it take more while unadmittedAtOnce wait for room or cores at their targets. Each open move is bound to its
+	// target, so a long line of them would still wait for the same hosts after others had come free.
+	unadmittedAtOnce = 2 * heldPerTarget
 )
 
 // turns keeps a source's tasks running until it can finish their moves. Tasks that are frozen together and share a
@@ -67,7 +70,15 @@ func (q *turns) firstPending() int {
 }
 
 // queued reports whether another move would only wait.
-func (q *turns) queued() bool { return len(q.pending) >= blockedAtOnce || q.firstPending() >= 0 }
+func (q *turns) queued() bool {
+	unadmitted := 0
+	for _, mv := range q.held {
+		if mv.phase == applying {
+			unadmitted++
+		}
+	}
+	return unadmitted >= unadmittedAtOnce || len(q.pending) >= blockedAtOnce || q.firstPending() >= 0
+}
 
 // hold has a move wait without holding up those to other targets.
 func (k *Keeper) hold(now time.Time, mv *move) {

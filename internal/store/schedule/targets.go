@@ -46,6 +46,8 @@ type record struct {
 	frozen average
 	// typical is about the median time from admission to arrival. A mean would follow the slow targets.
 	typical time.Duration
+	// sized says that some of its tasks have had a size. Then all do, though a new leader or a silent source may not know each.
+	sized bool
 }
 
 // An average is a mean at first, and later forgets.
@@ -126,6 +128,7 @@ func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Durati
 	default:
 		c.typical -= c.typical / 9
 	}
+	c.sized = c.sized || start.Bytes > 0
 	c.frozen.add(min(frozen, paused))
 	ts.Ended(move)
 	if d := start.drain; d.handoffs == 0 {
@@ -142,7 +145,7 @@ func (ts *targets) slowness(now time.Time, start *Start) int {
 	switch c := ts.kinds[start.Kind]; {
 	case c == nil || took <= slowBy*c.typical:
 		return 0
-	case start.Bytes > 0:
+	case c.sized || start.Bytes > 0:
 		return slowSizedBurden
 	default:
 		return slowBurden
