@@ -33,6 +33,8 @@ type DrainRequest struct {
 	Deadline time.Duration
 	// Bandwidth is the most that its hosts together copy, in bits a second. Zero is no limit.
 	Bandwidth uint64
+	// MaxStall is as in MoveRequest, for each live move. A drain that allows cold moves has no default.
+	MaxStall time.Duration
 }
 
 // A DrainMode says which tasks a drain moves. It waits for the others to be moved or deleted.
@@ -76,6 +78,9 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 	if r.Deadline < 0 {
 		return nil, invalid("the drain's deadline is negative")
 	}
+	if r.MaxStall < 0 {
+		return nil, invalid("the greatest stall is negative")
+	}
 	mode, err := enumOf[perchv1.DrainMode](r.Mode, "DRAIN_MODE_", perchv1.DrainMode_value)
 	if err != nil {
 		return nil, invalid(fmt.Sprintf("a drain has no mode %q", r.Mode))
@@ -84,7 +89,7 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
 		OverMs: uint64(r.Over.Milliseconds()), Parallel: count("the number of parallel moves", r.Parallel),
 		BandwidthBps: r.Bandwidth, Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
-		AllowCold: r.AllowCold, DeadlineMs: uint64(max(r.Deadline.Milliseconds(), min(int64(r.Deadline), 1))), // none rounds to zero
+		AllowCold: r.AllowCold, DeadlineMs: wholeMilliseconds(r.Deadline), MaxStallMs: wholeMilliseconds(r.MaxStall),
 		Plan: each(r.Steps, func(s Step) *perchv1.PlanStep {
 			return &perchv1.PlanStep{Address: taskText(s.ID, s.Name), To: s.To, Order: count("an order", s.Order), Group: s.Group}
 		}),
@@ -129,6 +134,9 @@ type MoveEnded struct {
 	// Engine carried a move that has committed. NotStandby says why that is not the standby, unless that is switched off.
 	Engine     Engine
 	NotStandby string
+	// Frozen is how long the task did not run. OverLimit says that a live move's was longer than its greatest stall, or else 2 s.
+	Frozen    time.Duration
+	OverLimit bool
 }
 
 // HostEmptied says that a host's last move has committed.
@@ -192,7 +200,22 @@ func (HostEmptied) drainEvent()   {}
 func (HostSafe) drainEvent()      {}
 
 // Drained counts what became of a drain's tasks.
-type Drained struct{ Moved, Lost int }
+type Drained struct {
+	Moved, Lost int
+	Freezes     Freezes
+}
+
+// Freezes sums up those of a drain's live moves, aborted ones too.
+type Freezes struct {
+	Longest   time.Duration
+	ID        addr.ID // of the task that had the longest
+	Name      string
+	OverLimit int // how many had MoveEnded.OverLimit
+}
+
+func freezesFrom(f *perchv1.Freezes) Freezes {
+	return Freezes{microseconds(f.GetLongestUs()), idFrom(f.GetAddress()), f.GetName(), int(f.GetOverLimit())}
+}
 
 var errStreamEnded = errors.New("the leader ended the stream")
 
@@ -248,8 +271,9 @@ func (d *drain) follow(ctx context.Context, r *replica) error {
 		for _, event := range stream.Msg().Events {
 			if done := event.GetDone(); done != nil {
 				if done.Moved > 0 || done.Lost > 0 {
-					d.drained = Drained{int(done.Moved), int(done.Lost)}
+					d.drained.Moved, d.drained.Lost = int(done.Moved), int(done.Lost)
 				}
+				d.drained.Freezes = freezesFrom(done.Freezes)
 				return resultError(done.Result)
 			}
 			d.inDoubt = true // the drain has begun, so it can no longer be refused
@@ -311,6 +335,8 @@ func moveEndedFrom(m *perchv1.MoveEnded) MoveEnded {
 		Cold:       m.Cold,
 		Engine:     engineFrom(m.Engine),
 		NotStandby: m.NotStandby,
+		Frozen:     microseconds(m.FrozenUs),
+		OverLimit:  m.OverLimit,
 		From:       m.From,
 		To:         m.To,
 		Outcome:    outcomeFrom(m.Result.GetOutcome()),

@@ -76,11 +76,11 @@ func drainInfoFrom(d *perchv1.Drain) DrainInfo {
 			ExcludeRacks: d.GetExcludeRacks(), Over: time.Duration(d.GetOverMs()) * time.Millisecond, Parallel: int(d.GetParallel()),
 			Mode: nameOf[DrainMode](d.GetMode(), "DRAIN_MODE_"), Reason: d.GetReason(), Paused: d.GetState() == perchv1.DrainState_DRAIN_STATE_PAUSED,
 			AllowCold: d.GetAllowCold(), Deadline: time.Duration(d.GetDeadlineMs()) * time.Millisecond,
-			Plan: Plan{GroupLimits: make(map[string]int)}, Bandwidth: d.GetBandwidthBps(),
+			Plan: Plan{GroupLimits: make(map[string]int)}, Bandwidth: d.GetBandwidthBps(), MaxStall: time.Duration(d.GetMaxStallMs()) * time.Millisecond,
 		},
 		State: nameOf[DrainState](d.GetState(), "DRAIN_STATE_"), Detail: d.GetDetail(), LimitedBy: d.GetLimitedBy(),
 		HostCount: int(d.GetHostCount()), SafeHosts: int(d.GetSafeHosts()), Tasks: int(d.GetTasks()), Moving: int(d.GetMoving()),
-		Drained: Drained{int(d.GetMoved()), int(d.GetLost())}, Waits: each(d.GetWaits(), waitFrom), Progress: progressFrom(d.GetProgress()),
+		Drained: Drained{int(d.GetMoved()), int(d.GetLost()), freezesFrom(d.GetFreezes())}, Waits: each(d.GetWaits(), waitFrom), Progress: progressFrom(d.GetProgress()),
 		Caller: d.GetCaller(), Term: d.GetTerm(), Age: time.Duration(d.GetAgeMs()) * time.Millisecond, Members: each(d.GetHosts(), hostFrom),
 	}
 	info.Steps = each(d.GetPlan(), func(s *perchv1.PlanStep) Step {
@@ -134,6 +134,7 @@ type DrainUpdate struct {
 	AllowCold *bool
 	Deadline  *time.Duration // from now; zero removes it
 	Bandwidth *uint64        // which applies to open moves too; zero removes it
+	MaxStall  *time.Duration // zero is the default; a change has unmovable tasks tried afresh
 }
 
 // UpdateDrain changes a drain's plan or pace, or pauses or resumes it.
@@ -148,6 +149,9 @@ func (c *Client) UpdateDrain(ctx context.Context, u DrainUpdate) error {
 	if u.Deadline != nil {
 		settings.Deadline = *u.Deadline
 	}
+	if u.MaxStall != nil {
+		settings.MaxStall = *u.MaxStall
+	}
 	m, err := settings.message()
 	if err != nil {
 		return err
@@ -156,6 +160,9 @@ func (c *Client) UpdateDrain(ctx context.Context, u DrainUpdate) error {
 	request.BandwidthBps = u.Bandwidth
 	if request.AllowCold = u.AllowCold; u.Deadline != nil {
 		request.DeadlineMs = &m.DeadlineMs
+	}
+	if u.MaxStall != nil {
+		request.MaxStallMs = &m.MaxStallMs
 	}
 	if u.Over != nil {
 		request.OverMs = &m.OverMs

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
@@ -37,6 +38,9 @@ type TaskForecast struct {
 	// Engine would carry a live move, as far as the source can tell. NotStandby is as in MoveEnded.
 	Engine     Engine
 	NotStandby string
+	// Stall is about how long a live move would freeze it, or zero if its host cannot tell. StallCause would take most of that.
+	Stall      time.Duration
+	StallCause string
 }
 
 // CheckDrain is a dry run: it asks the sources and targets about each task, and freezes, cordons and reserves nothing.
@@ -51,7 +55,7 @@ func (c *Client) CheckDrain(ctx context.Context, r DrainRequest) (DrainForecast,
 		return TaskForecast{
 			ID: idFrom(t.Address), Name: t.Name, From: t.From, To: t.To, Method: nameOf[MoveMethod](t.Method, "MOVE_METHOD_"),
 			Memory: t.MemoryBytes, Disk: t.DiskBytes, Obstacle: t.Obstacle, Remedy: t.Remedy,
-			Engine: engineFrom(t.Engine), NotStandby: t.NotStandby,
+			Engine: engineFrom(t.Engine), NotStandby: t.NotStandby, Stall: microseconds(t.StallUs), StallCause: t.StallCause,
 		}
 	})
 	return DrainForecast{answer.GetCanFinish(), tasks, answer.GetObstacles()}, err

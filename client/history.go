@@ -89,7 +89,7 @@ func (c *Client) FindHistory(ctx context.Context, task string) (History, error) 
 func changeFrom(c *perchv1.TaskChange) Change {
 	change := Change{
 		Event: eventFrom(c.Event), Host: c.Host, Caller: c.Caller, RequestID: c.RequestId, Term: c.Term, Drain: c.Drain,
-		Cause: causeFrom(c.Cause), Detail: c.Detail, Frozen: time.Duration(c.FrozenUs) * time.Microsecond, Cold: c.Cold,
+		Cause: causeFrom(c.Cause), Detail: c.Detail, Frozen: microseconds(c.FrozenUs), Cold: c.Cold,
 		Engine: engineFrom(c.Engine), NotStandby: c.NotStandby,
 	}
 	if c.AppliedAt != 0 {

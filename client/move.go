@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
@@ -24,24 +25,41 @@ type MoveRequest struct {
 	AllowEmptyRacks bool
 	// Cold stops the task, and starts it afresh at the target under the same address.
 	Cold bool
+	// MaxStall is the longest that the task may be frozen. The move aborts before its freeze if the forecast is longer, and
+	// in the freeze at the limit. A task's own limit holds too. With neither, only a forecast of over 2 s stops it.
+	MaxStall time.Duration
 }
+
+// NoMaxStall is the greatest MaxStall, which stands for none.
+const NoMaxStall = 24 * time.Hour
+
+// wholeMilliseconds rounds no limit down to zero, which would remove it.
+func wholeMilliseconds(d time.Duration) uint64 {
+	return uint64(max(d.Milliseconds(), min(int64(d), 1)))
+}
+
+func microseconds(n uint64) time.Duration { return time.Duration(n) * time.Microsecond }
 
 // Moved describes a move that has ended.
 type Moved struct {
 	MoveID   addr.Revision // the revision at which it began; zero if it never did
 	Task     Task          // as the move left it
 	From, To string
+	Frozen   time.Duration // for the longest of its tries
 }
 
 // Move moves a task, and returns when the move has ended. It fills in Moved for
 // an aborted or lost move too.
 func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
+	if r.MaxStall < 0 {
+		return Moved{}, invalid("the greatest stall is negative")
+	}
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
 		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
-		ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks), Cold: r.Cold,
+		ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks), Cold: r.Cold, MaxStallMs: wholeMilliseconds(r.MaxStall),
 	})
-	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
+	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo(), microseconds(answer.GetFrozenUs())}, err
 }
 
 // A Cause says why a move or a drain was aborted, or a task lost.
@@ -65,6 +83,7 @@ const (
 	NoRoom           Cause = "no_room"       // at the target
 	DeadlineNear     Cause = "deadline_near" // the store cancelled it, to move the task cold
 	Fallback         Cause = "fallback"      // a standby could not carry the task, and the store begins the move again for CRIU
+	Stalled          Cause = "stalled"       // the freeze reached its limit
 )
 
 // An Engine carries a task's processes in a live move. It is empty for a task that has none, for another mover than

@@ -36,7 +36,7 @@ type Stats struct {
 	Echoes, Duplicates uint64
 	// GapsAbandoned counts the times that lost bulletins could not be had again.
 	GapsAbandoned uint64
-	// FreezeTimes run from freezing a task to releasing or thawing it.
+	// FreezeTimes run from freezing a task to releasing it, or to its running again.
 	FreezeTimes Histogram
 	// BulkBytes is the state that the host has sent by TCP, and BulkFailures counts the connections for that which it could not open.
 	BulkBytes, BulkFailures uint64

@@ -30,6 +30,7 @@ spec:
     - {name: From, type: string, jsonPath: .status.from.node}
     - {name: To, type: string, jsonPath: .status.to.node}
     - {name: Twin, type: string, jsonPath: .status.to.name}
+    - {name: Frozen, type: string, jsonPath: .status.frozen}
     - {name: Age, type: date, jsonPath: .metadata.creationTimestamp}
     - {name: Message, type: string, jsonPath: .status.message}
     schema:

@@ -68,6 +68,19 @@ type Report struct {
 	Engine Engine `json:"engine,omitzero"`
 	// Scheduled says that only the task's scheduler can ready a target for it, so a drain waits for that to move it.
 	Scheduled bool `json:"scheduled,omitempty"`
+	// Stall forecasts a live move's freeze, and may be zero. MaxStall is the task's own limit on that, or zero. JSON has it in nanoseconds.
+	Stall    Stall         `json:"stall,omitzero"`
+	MaxStall time.Duration `json:"maxStall,omitempty"`
+}
+
+// A Stall is about how long a live move would freeze a task, on hosts that have CPU to spare. A move whose forecast passes
+// its limit is refused, so a forecast should follow from the task, and not from how busy its host is just now.
+type Stall struct {
+	// JSON has Time in nanoseconds.
+	Time time.Duration `json:"time"`
+	// Cause is what would take most of that time, and Remedy what would shorten it.
+	Cause  string `json:"cause,omitempty"`
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // An Obstacle keeps a task from moving.

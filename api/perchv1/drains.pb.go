@@ -160,8 +160,10 @@ type Drain struct {
 	Parallel  uint32    `protobuf:"varint,18,opt,name=parallel,proto3" json:"parallel,omitempty"`
 	AllowCold bool      `protobuf:"varint,24,opt,name=allow_cold,json=allowCold,proto3" json:"allow_cold,omitempty"`
 	// From its start, as age_ms is.
-	DeadlineMs   uint64 `protobuf:"varint,25,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	BandwidthBps uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
+	DeadlineMs   uint64   `protobuf:"varint,25,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	BandwidthBps uint64   `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
+	MaxStallMs   uint64   `protobuf:"varint,26,opt,name=max_stall_ms,json=maxStallMs,proto3" json:"max_stall_ms,omitempty"`
+	Freezes      *Freezes `protobuf:"bytes,27,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// Unset once it has ended, or if its tasks have no size.
 	Progress *DrainProgress `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	// What sets its pace now: parallel, over, rest, routers, network, source, group or handoffs. More may be added.
@@ -352,6 +354,20 @@ func (x *Drain) GetBandwidthBps() uint64 {
 		return x.BandwidthBps
 	}
 	return 0
+}
+
+func (x *Drain) GetMaxStallMs() uint64 {
+	if x != nil {
+		return x.MaxStallMs
+	}
+	return 0
+}
+
+func (x *Drain) GetFreezes() *Freezes {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
 }
 
 func (x *Drain) GetProgress() *DrainProgress {
@@ -546,7 +562,11 @@ type TaskForecast struct {
 	// What would carry a live move, as far as the source can tell.
 	Engine Engine `protobuf:"varint,10,opt,name=engine,proto3,enum=perch.v1.Engine" json:"engine,omitempty"`
 	// Why that is not the standby, for people. It is empty if the standby is switched off.
-	NotStandby    string `protobuf:"bytes,11,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
+	NotStandby string `protobuf:"bytes,11,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
+	// For about how long a live move would freeze it, on hosts with CPU to spare. Zero if its host cannot tell.
+	StallUs uint64 `protobuf:"varint,12,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"`
+	// What would take most of that time, for people.
+	StallCause    string `protobuf:"bytes,13,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +674,20 @@ func (x *TaskForecast) GetEngine() Engine {
 func (x *TaskForecast) GetNotStandby() string {
 	if x != nil {
 		return x.NotStandby
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetStallUs() uint64 {
+	if x != nil {
+		return x.StallUs
+	}
+	return 0
+}
+
+func (x *TaskForecast) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
 	}
 	return ""
 }
@@ -951,6 +985,8 @@ type UpdateDrainRequest struct {
 	DeadlineMs *uint64 `protobuf:"varint,10,opt,name=deadline_ms,json=deadlineMs,proto3,oneof" json:"deadline_ms,omitempty"`
 	// It applies to moves that have begun too. Zero removes the limit.
 	BandwidthBps *uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3,oneof" json:"bandwidth_bps,omitempty"`
+	// Zero restores the default. A change has the tasks that could not be moved tried afresh.
+	MaxStallMs *uint64 `protobuf:"varint,11,opt,name=max_stall_ms,json=maxStallMs,proto3,oneof" json:"max_stall_ms,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1060,6 +1096,13 @@ func (x *UpdateDrainRequest) GetDeadlineMs() uint64 {
 func (x *UpdateDrainRequest) GetBandwidthBps() uint64 {
 	if x != nil && x.BandwidthBps != nil {
 		return *x.BandwidthBps
+	}
+	return 0
+}
+
+func (x *UpdateDrainRequest) GetMaxStallMs() uint64 {
+	if x != nil && x.MaxStallMs != nil {
+		return *x.MaxStallMs
 	}
 	return 0
 }
@@ -1234,7 +1277,7 @@ var File_perch_v1_drains_proto protoreflect.FileDescriptor
 
 const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xb4\a\n" +
+	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\x83\b\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.perch.v1.DrainStateR\x05state\x12\x16\n" +
@@ -1261,7 +1304,10 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"allow_cold\x18\x18 \x01(\bR\tallowCold\x12\x1f\n" +
 	"\vdeadline_ms\x18\x19 \x01(\x04R\n" +
 	"deadlineMs\x12#\n" +
-	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x123\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x12 \n" +
+	"\fmax_stall_ms\x18\x1a \x01(\x04R\n" +
+	"maxStallMs\x12+\n" +
+	"\afreezes\x18\x1b \x01(\v2\x11.perch.v1.FreezesR\afreezes\x123\n" +
 	"\bprogress\x18\x1f \x01(\v2\x17.perch.v1.DrainProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"limited_by\x18( \x01(\tR\tlimitedBy\x12$\n" +
@@ -1281,7 +1327,7 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
 	"can_finish\x18\x02 \x01(\bR\tcanFinish\x12,\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x16.perch.v1.TaskForecastR\x05tasks\x12\x1c\n" +
-	"\tobstacles\x18\x04 \x03(\tR\tobstacles\"\xcf\x02\n" +
+	"\tobstacles\x18\x04 \x03(\tR\tobstacles\"\x8b\x03\n" +
 	"\fTaskForecast\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1296,7 +1342,10 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\x06engine\x18\n" +
 	" \x01(\x0e2\x10.perch.v1.EngineR\x06engine\x12\x1f\n" +
 	"\vnot_standby\x18\v \x01(\tR\n" +
-	"notStandby\"!\n" +
+	"notStandby\x12\x19\n" +
+	"\bstall_us\x18\f \x01(\x04R\astallUs\x12\x1f\n" +
+	"\vstall_cause\x18\r \x01(\tR\n" +
+	"stallCause\"!\n" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"U\n" +
 	"\x10GetDrainResponse\x12%\n" +
@@ -1313,7 +1362,7 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"J\n" +
 	"\x11WatchDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xce\x04\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\x86\x05\n" +
 	"\x12UpdateDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
@@ -1329,7 +1378,9 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\n" +
 	" \x01(\x04H\x04R\n" +
 	"deadlineMs\x88\x01\x01\x12(\n" +
-	"\rbandwidth_bps\x18\x1e \x01(\x04H\x05R\fbandwidthBps\x88\x01\x01\x12\x12\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04H\x05R\fbandwidthBps\x88\x01\x01\x12%\n" +
+	"\fmax_stall_ms\x18\v \x01(\x04H\x06R\n" +
+	"maxStallMs\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1340,7 +1391,8 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\a_pausedB\r\n" +
 	"\v_allow_coldB\x0e\n" +
 	"\f_deadline_msB\x10\n" +
-	"\x0e_bandwidth_bps\"?\n" +
+	"\x0e_bandwidth_bpsB\x0f\n" +
+	"\r_max_stall_ms\"?\n" +
 	"\x13UpdateDrainResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"s\n" +
 	"\x12CancelDrainRequest\x12\x1d\n" +
@@ -1399,36 +1451,38 @@ var file_perch_v1_drains_proto_goTypes = []any{
 	nil,                         // 16: perch.v1.UpdateDrainRequest.GroupLimitsEntry
 	(*DrainWait)(nil),           // 17: perch.v1.DrainWait
 	(DrainMode)(0),              // 18: perch.v1.DrainMode
-	(*DrainProgress)(nil),       // 19: perch.v1.DrainProgress
-	(*Host)(nil),                // 20: perch.v1.Host
-	(*PlanStep)(nil),            // 21: perch.v1.PlanStep
-	(*Result)(nil),              // 22: perch.v1.Result
-	(Engine)(0),                 // 23: perch.v1.Engine
+	(*Freezes)(nil),             // 19: perch.v1.Freezes
+	(*DrainProgress)(nil),       // 20: perch.v1.DrainProgress
+	(*Host)(nil),                // 21: perch.v1.Host
+	(*PlanStep)(nil),            // 22: perch.v1.PlanStep
+	(*Result)(nil),              // 23: perch.v1.Result
+	(Engine)(0),                 // 24: perch.v1.Engine
 }
 var file_perch_v1_drains_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.Drain.state:type_name -> perch.v1.DrainState
 	17, // 1: perch.v1.Drain.waits:type_name -> perch.v1.DrainWait
 	18, // 2: perch.v1.Drain.mode:type_name -> perch.v1.DrainMode
-	19, // 3: perch.v1.Drain.progress:type_name -> perch.v1.DrainProgress
-	20, // 4: perch.v1.Drain.hosts:type_name -> perch.v1.Host
-	21, // 5: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
-	15, // 6: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
-	22, // 7: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
-	22, // 8: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
-	5,  // 9: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
-	1,  // 10: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
-	23, // 11: perch.v1.TaskForecast.engine:type_name -> perch.v1.Engine
-	2,  // 12: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
-	2,  // 13: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
-	21, // 14: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
-	16, // 15: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
-	22, // 16: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
-	22, // 17: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 3: perch.v1.Drain.freezes:type_name -> perch.v1.Freezes
+	20, // 4: perch.v1.Drain.progress:type_name -> perch.v1.DrainProgress
+	21, // 5: perch.v1.Drain.hosts:type_name -> perch.v1.Host
+	22, // 6: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
+	15, // 7: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
+	23, // 8: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
+	23, // 9: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
+	5,  // 10: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
+	1,  // 11: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
+	24, // 12: perch.v1.TaskForecast.engine:type_name -> perch.v1.Engine
+	2,  // 13: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
+	2,  // 14: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
+	22, // 15: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
+	16, // 16: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
+	23, // 17: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
+	23, // 18: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_drains_proto_init() }

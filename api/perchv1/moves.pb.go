@@ -172,6 +172,9 @@ type MoveRequest struct {
 	CheckRacks *bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3,oneof" json:"check_racks,omitempty"`
 	// Stop the task, and start it afresh at the target under the same address.
 	Cold bool `protobuf:"varint,7,opt,name=cold,proto3" json:"cold,omitempty"`
+	// The longest that the task may be frozen, up to 24 hours. A task's own limit holds too. The move aborts before its
+	// freeze if the forecast is longer, and in the freeze at the limit. With neither limit, only a forecast of over 2 s stops it.
+	MaxStallMs uint64 `protobuf:"varint,8,opt,name=max_stall_ms,json=maxStallMs,proto3" json:"max_stall_ms,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -257,6 +260,13 @@ func (x *MoveRequest) GetCold() bool {
 	return false
 }
 
+func (x *MoveRequest) GetMaxStallMs() uint64 {
+	if x != nil {
+		return x.MaxStallMs
+	}
+	return 0
+}
+
 func (x *MoveRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -272,8 +282,10 @@ type MoveResponse struct {
 	// The task as the move left it.
 	Task *Task `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
 	// Host names.
-	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	To   string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// How long the task was frozen, even if the move aborted. If the store began it again, this is the longest try's.
+	FrozenUs      uint64 `protobuf:"varint,6,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +353,13 @@ func (x *MoveResponse) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *MoveResponse) GetFrozenUs() uint64 {
+	if x != nil {
+		return x.FrozenUs
+	}
+	return 0
 }
 
 // Commits if the move is then aborted, and is refused if it had gone too far.
@@ -493,6 +512,8 @@ type DrainRequest struct {
 	// The most that its hosts together copy, in bits a second. Zero is no limit, and the least is a million.
 	// A frozen task's state is not slowed, but delays what follows it.
 	BandwidthBps uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
+	// As in MoveRequest, for each live move. A drain that allows cold moves has no default.
+	MaxStallMs uint64 `protobuf:"varint,17,opt,name=max_stall_ms,json=maxStallMs,proto3" json:"max_stall_ms,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -644,6 +665,13 @@ func (x *DrainRequest) GetDeadlineMs() uint64 {
 func (x *DrainRequest) GetBandwidthBps() uint64 {
 	if x != nil {
 		return x.BandwidthBps
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetMaxStallMs() uint64 {
+	if x != nil {
+		return x.MaxStallMs
 	}
 	return 0
 }
@@ -1176,7 +1204,11 @@ type MoveEnded struct {
 	// What carried a move that has committed.
 	Engine Engine `protobuf:"varint,11,opt,name=engine,proto3,enum=perch.v1.Engine" json:"engine,omitempty"`
 	// Why that is not the standby, for people. It is empty if the standby is switched off.
-	NotStandby    string `protobuf:"bytes,12,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
+	NotStandby string `protobuf:"bytes,12,opt,name=not_standby,json=notStandby,proto3" json:"not_standby,omitempty"`
+	// How long the task did not run, even if the move aborted.
+	FrozenUs uint64 `protobuf:"varint,13,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
+	// That was longer than the live move's greatest stall, or else than 2 s.
+	OverLimit     bool `protobuf:"varint,14,opt,name=over_limit,json=overLimit,proto3" json:"over_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1325,20 @@ func (x *MoveEnded) GetNotStandby() string {
 		return x.NotStandby
 	}
 	return ""
+}
+
+func (x *MoveEnded) GetFrozenUs() uint64 {
+	if x != nil {
+		return x.FrozenUs
+	}
+	return 0
+}
+
+func (x *MoveEnded) GetOverLimit() bool {
+	if x != nil {
+		return x.OverLimit
+	}
+	return false
 }
 
 // The host's last move has committed.
@@ -1847,9 +1893,10 @@ func (x *DrainWait) GetDetail() string {
 type DrainDone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Committed only if every host is safe to switch off as this is sent.
-	Result        *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Moved         uint32  `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
-	Lost          uint32  `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Result        *Result  `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Moved         uint32   `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	Lost          uint32   `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Freezes       *Freezes `protobuf:"bytes,4,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,11 +1952,89 @@ func (x *DrainDone) GetLost() uint32 {
 	return 0
 }
 
+func (x *DrainDone) GetFreezes() *Freezes {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+// Sums up the freezes of a drain's live moves, aborted ones too. It is unset if there were none.
+type Freezes struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LongestUs uint64                 `protobuf:"varint,1,opt,name=longest_us,json=longestUs,proto3" json:"longest_us,omitempty"`
+	// The task that had the longest, and its name when this is sent.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// How many had MoveEnded.over_limit.
+	OverLimit     uint32 `protobuf:"varint,4,opt,name=over_limit,json=overLimit,proto3" json:"over_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freezes) Reset() {
+	*x = Freezes{}
+	mi := &file_perch_v1_moves_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freezes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freezes) ProtoMessage() {}
+
+func (x *Freezes) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freezes.ProtoReflect.Descriptor instead.
+func (*Freezes) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Freezes) GetLongestUs() uint64 {
+	if x != nil {
+		return x.LongestUs
+	}
+	return 0
+}
+
+func (x *Freezes) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Freezes) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Freezes) GetOverLimit() uint32 {
+	if x != nil {
+		return x.OverLimit
+	}
+	return 0
+}
+
 var File_perch_v1_moves_proto protoreflect.FileDescriptor
 
 const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x84\x02\n" +
+	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xa6\x02\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -1919,15 +2044,18 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12$\n" +
 	"\vcheck_racks\x18\x06 \x01(\bH\x00R\n" +
 	"checkRacks\x88\x01\x01\x12\x12\n" +
-	"\x04cold\x18\a \x01(\bR\x04cold\x12\x12\n" +
+	"\x04cold\x18\a \x01(\bR\x04cold\x12 \n" +
+	"\fmax_stall_ms\x18\b \x01(\x04R\n" +
+	"maxStallMs\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04termB\x0e\n" +
-	"\f_check_racks\"\x99\x01\n" +
+	"\f_check_racks\"\xb6\x01\n" +
 	"\fMoveResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\"\n" +
 	"\x04task\x18\x03 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"y\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1b\n" +
+	"\tfrozen_us\x18\x06 \x01(\x04R\bfrozenUs\"y\n" +
 	"\x11CancelMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -1935,7 +2063,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\">\n" +
 	"\x12CancelMoveResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xae\x05\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xd0\x05\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1958,7 +2086,9 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"allow_cold\x18\x0f \x01(\bR\tallowCold\x12\x1f\n" +
 	"\vdeadline_ms\x18\x10 \x01(\x04R\n" +
 	"deadlineMs\x12#\n" +
-	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x12\x12\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x12 \n" +
+	"\fmax_stall_ms\x18\x11 \x01(\x04R\n" +
+	"maxStallMs\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1999,7 +2129,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\amove_id\x18\x04 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
-	"\x04cold\x18\x06 \x01(\bR\x04cold\"\xc9\x02\n" +
+	"\x04cold\x18\x06 \x01(\bR\x04cold\"\x85\x03\n" +
 	"\tMoveEnded\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2014,7 +2144,10 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	" \x01(\bR\x04cold\x12(\n" +
 	"\x06engine\x18\v \x01(\x0e2\x10.perch.v1.EngineR\x06engine\x12\x1f\n" +
 	"\vnot_standby\x18\f \x01(\tR\n" +
-	"notStandby\"!\n" +
+	"notStandby\x12\x1b\n" +
+	"\tfrozen_us\x18\r \x01(\x04R\bfrozenUs\x12\x1d\n" +
+	"\n" +
+	"over_limit\x18\x0e \x01(\bR\toverLimit\"!\n" +
 	"\vHostEmptied\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x1e\n" +
 	"\bHostSafe\x12\x12\n" +
@@ -2053,11 +2186,19 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05tasks\x18\x04 \x01(\rR\x05tasks\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"_\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\x8c\x01\n" +
 	"\tDrainDone\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lost*h\n" +
+	"\x04lost\x18\x03 \x01(\rR\x04lost\x12+\n" +
+	"\afreezes\x18\x04 \x01(\v2\x11.perch.v1.FreezesR\afreezes\"u\n" +
+	"\aFreezes\x12\x1d\n" +
+	"\n" +
+	"longest_us\x18\x01 \x01(\x04R\tlongestUs\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"over_limit\x18\x04 \x01(\rR\toverLimit*h\n" +
 	"\tDrainMode\x12\x1a\n" +
 	"\x16DRAIN_MODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDRAIN_MODE_ALL\x10\x01\x12\x16\n" +
@@ -2090,7 +2231,7 @@ func file_perch_v1_moves_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_perch_v1_moves_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: perch.v1.DrainMode
 	(Obstacle)(0),              // 1: perch.v1.Obstacle
@@ -2115,19 +2256,20 @@ var file_perch_v1_moves_proto_goTypes = []any{
 	(*DrainWaiting)(nil),       // 20: perch.v1.DrainWaiting
 	(*DrainWait)(nil),          // 21: perch.v1.DrainWait
 	(*DrainDone)(nil),          // 22: perch.v1.DrainDone
-	nil,                        // 23: perch.v1.DrainRequest.GroupLimitsEntry
-	(*Result)(nil),             // 24: perch.v1.Result
-	(*Task)(nil),               // 25: perch.v1.Task
-	(*Host)(nil),               // 26: perch.v1.Host
-	(Engine)(0),                // 27: perch.v1.Engine
-	(Cause)(0),                 // 28: perch.v1.Cause
+	(*Freezes)(nil),            // 23: perch.v1.Freezes
+	nil,                        // 24: perch.v1.DrainRequest.GroupLimitsEntry
+	(*Result)(nil),             // 25: perch.v1.Result
+	(*Task)(nil),               // 26: perch.v1.Task
+	(*Host)(nil),               // 27: perch.v1.Host
+	(Engine)(0),                // 28: perch.v1.Engine
+	(Cause)(0),                 // 29: perch.v1.Cause
 }
 var file_perch_v1_moves_proto_depIdxs = []int32{
-	24, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
-	25, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
-	24, // 2: perch.v1.CancelMoveResponse.result:type_name -> perch.v1.Result
+	25, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
+	26, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
+	25, // 2: perch.v1.CancelMoveResponse.result:type_name -> perch.v1.Result
 	7,  // 3: perch.v1.DrainRequest.plan:type_name -> perch.v1.PlanStep
-	23, // 4: perch.v1.DrainRequest.group_limits:type_name -> perch.v1.DrainRequest.GroupLimitsEntry
+	24, // 4: perch.v1.DrainRequest.group_limits:type_name -> perch.v1.DrainRequest.GroupLimitsEntry
 	0,  // 5: perch.v1.DrainRequest.mode:type_name -> perch.v1.DrainMode
 	9,  // 6: perch.v1.DrainResponse.events:type_name -> perch.v1.DrainEvent
 	10, // 7: perch.v1.DrainEvent.plan:type_name -> perch.v1.DrainPlan
@@ -2141,19 +2283,20 @@ var file_perch_v1_moves_proto_depIdxs = []int32{
 	17, // 15: perch.v1.DrainEvent.task_unmovable:type_name -> perch.v1.TaskUnmovable
 	20, // 16: perch.v1.DrainEvent.waiting:type_name -> perch.v1.DrainWaiting
 	18, // 17: perch.v1.DrainEvent.progress:type_name -> perch.v1.DrainProgress
-	26, // 18: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
-	24, // 19: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
-	27, // 20: perch.v1.MoveEnded.engine:type_name -> perch.v1.Engine
-	28, // 21: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
+	27, // 18: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
+	25, // 19: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
+	28, // 20: perch.v1.MoveEnded.engine:type_name -> perch.v1.Engine
+	29, // 21: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
 	19, // 22: perch.v1.DrainProgress.copies:type_name -> perch.v1.CopyProgress
 	21, // 23: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
 	1,  // 24: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
-	24, // 25: perch.v1.DrainDone.result:type_name -> perch.v1.Result
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 25: perch.v1.DrainDone.result:type_name -> perch.v1.Result
+	23, // 26: perch.v1.DrainDone.freezes:type_name -> perch.v1.Freezes
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_moves_proto_init() }
@@ -2183,7 +2326,7 @@ func file_perch_v1_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_moves_proto_rawDesc), len(file_perch_v1_moves_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

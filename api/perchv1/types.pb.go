@@ -201,6 +201,8 @@ const (
 	Cause_CAUSE_DEADLINE_NEAR Cause = 15
 	// A standby could not carry the task. The store begins the move again, and CRIU carries it.
 	Cause_CAUSE_FALLBACK Cause = 16
+	// The freeze reached the greatest stall of the move or its task, so the source resumed the task.
+	Cause_CAUSE_STALLED Cause = 17
 )
 
 // Enum value maps for Cause.
@@ -223,6 +225,7 @@ var (
 		14: "CAUSE_NO_ROOM",
 		15: "CAUSE_DEADLINE_NEAR",
 		16: "CAUSE_FALLBACK",
+		17: "CAUSE_STALLED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -242,6 +245,7 @@ var (
 		"CAUSE_NO_ROOM":           14,
 		"CAUSE_DEADLINE_NEAR":     15,
 		"CAUSE_FALLBACK":          16,
+		"CAUSE_STALLED":           17,
 	}
 )
 
@@ -1036,7 +1040,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x0fREASON_CONFLICT\x10\b\x12\x14\n" +
 	"\x10REASON_FORGOTTEN\x10\t\x12\x15\n" +
 	"\x11REASON_STALE_TERM\x10\n" +
-	"*\x96\x03\n" +
+	"*\xa9\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_CANCELLED\x10\x01\x12\x17\n" +
@@ -1055,7 +1059,8 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x0eCAUSE_OBSTACLE\x10\r\x12\x11\n" +
 	"\rCAUSE_NO_ROOM\x10\x0e\x12\x17\n" +
 	"\x13CAUSE_DEADLINE_NEAR\x10\x0f\x12\x12\n" +
-	"\x0eCAUSE_FALLBACK\x10\x10*E\n" +
+	"\x0eCAUSE_FALLBACK\x10\x10\x12\x11\n" +
+	"\rCAUSE_STALLED\x10\x11*E\n" +
 	"\x06Engine\x12\x16\n" +
 	"\x12ENGINE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eENGINE_STANDBY\x10\x01\x12\x0f\n" +

@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
 )
 
 // TrulySafe is the rule that every answer about a drain is held to.
@@ -38,6 +39,7 @@ func (w *world) startDrain(op *state.StartDrain, on func(state.Event, *hostNode)
 		w.watchers = append(w.watchers, w.checkPlacement)
 	}
 	w.askedCold = w.askedCold || op.AllowCold || op.Deadline > 0
+	w.askedLong = w.askedLong || op.MaxStall > wire.DefaultMaxStall
 	d := &drain{call: w.ask(w.scheduler, op, forever), rack: op.Rack, on: on}
 	d.hosts = slices.DeleteFunc(slices.Clone(w.hosts), func(h *hostNode) bool { return !slices.Contains(op.Hosts, h.name) })
 	d.then(func(c *call) {
@@ -194,6 +196,7 @@ func (w *world) randomDrain() {
 	}
 	if w.sized {
 		op.AllowCold, op.Deadline = w.chance(0.3), pick(w, 0, 0, time.Second, 5500*ms)
+		op.MaxStall = time.Duration(op.Parallel) * 10 * time.Second
 	}
 	strikeAt := pick(w, state.HostEmptied, state.HostSafe, 0)
 	if len(w.drains) == 0 {

@@ -7,6 +7,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/gotask/guest"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -28,6 +29,7 @@ type sizes struct {
 	memory    map[*hostNode]uint64
 	cold      map[copyOn]bool // whether its last move was
 	askedCold bool            // some drain has
+	askedLong bool            // some caller has allowed a stall of over the default
 	inlets    []inlet         // nil if hosts have no conduits
 }
 
@@ -38,6 +40,8 @@ func (w *world) randomSizes() {
 			known[id] = wire.Assessment{
 				Size: memory(1 + w.rand.Uint64N(100)), SourceExtra: memory(w.rand.Uint64N(50)), TargetExtra: memory(w.rand.Uint64N(50)),
 				Obstacle: pick(w, "", "", "", "it is pinned"), Cold: wire.ColdPolicy(w.rand.IntN(4)),
+				Stall:    wire.StallForecast{Time: [...]time.Duration{0, 10 * ms, 0, 3 * time.Second, 0}[id%5]},
+				MaxStall: [...]time.Duration{0, 0, 5 * ms, 0, 20 * ms, 0, 0}[id%7],
 			}
 		}
 		return known[id]
@@ -104,11 +108,24 @@ func (g countingGuest) Freeze(ctx context.Context, now time.Time, state agent.St
 			w.stats.ColdStops++
 		case a.Pinned() && !w.healed:
 			w.fail(Foreseen, "%v freezes task %d, which cannot move live", g.host, uint64(id))
+		case a.Stall.Time > w.allowedStall(a) && g.port.Version() >= version.V7 && !w.healed:
+			w.fail(Foreseen, "%v freezes task %d, though it foresees a stall of %v", g.host, uint64(id), a.Stall.Time)
 		}
 		w.cold[copyOn{id, g.host}] = cold
 	}
 	g.port.CutOff(now)
 	g.Guest.Freeze(ctx, now, state, done)
+}
+
+// allowedStall returns the longest forecast with which a task may be frozen.
+func (w *world) allowedStall(a wire.Assessment) time.Duration {
+	switch {
+	case a.MaxStall != 0:
+		return a.MaxStall
+	case w.askedLong || w.askedCold || a.Cold == wire.ColdAllowed:
+		return wire.NoMaxStall
+	}
+	return wire.DefaultMaxStall
 }
 
 // An assessor implements agent.Assessor. Its answers take time, in which the host changes.
@@ -138,7 +155,7 @@ func (s assessor) Assess(_ context.Context, _ time.Time, id addr.ID, _ addr.Loca
 	w := s.host.w
 	a := w.bulkOf(id)
 	if w.healed {
-		a.Obstacle = ""
+		a.Obstacle, a.Stall, a.MaxStall = "", wire.StallForecast{}, 0
 	}
 	s.host.after(w.upTo(5*ms), func(now time.Time) { done(now, a) })
 }

@@ -14,7 +14,7 @@ type Stats struct {
 	Tasks, OpenMoves int
 	// IncomingBytes is the state of the tasks that are being copied here.
 	IncomingBytes int
-	// FreezeTimes run from freezing a task to releasing or thawing it.
+	// FreezeTimes run from freezing a task to releasing it, or to its running again.
 	FreezeTimes histogram.Histogram
 }
 

@@ -41,7 +41,8 @@ func (a *app) drainCommand() *cobra.Command {
 	detach := flags.Bool("detach", false, "print the drain's id and exit at once, when no host is safe yet")
 	flags.BoolVar(&request.AllowCold, "allow-cold", false, allowColdUsage)
 	flags.DurationVar(&request.Deadline, "deadline", 0, "empty the hosts within this long, by moving cold whatever is left when time runs short; implies --allow-cold")
-	dryRun := flags.Bool("dry-run", false, "change nothing: list each task's target, size and any obstacle, and exit 1 if the drain could not finish")
+	maxStallFlag(cmd, &request.MaxStall, maxStallUsage)
+	dryRun := flags.Bool("dry-run", false, "change nothing: list each task's target, size, stall and any obstacle, and exit 1 if the drain could not finish")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "detach")
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) (err error) {
@@ -81,6 +82,10 @@ func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drai
 	view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr), told: began}
 	drained, err := follow(view.show)
 	view.eraseBar()
+	freezes := newFreezesRow(drained.Freezes)
+	if freezes != nil && !a.json {
+		view.err = errors.Join(view.err, a.say("%v", freezes))
+	}
 	if client.OutcomeOf(err) == client.Aborted && drained.Lost > 0 { // "aborted" would say that every task still runs
 		return abortedAfterLosses(err, drained)
 	} else if err != nil {
@@ -89,9 +94,10 @@ func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drai
 	err = a.result(struct {
 		Event string `json:"event"`
 		outcomeJSON
-		Moved int `json:"moved"`
-		Lost  int `json:"lost"`
-	}{"done", committed, drained.Moved, drained.Lost},
+		Moved   int         `json:"moved"`
+		Lost    int         `json:"lost"`
+		Freezes *freezesRow `json:"freezes,omitempty"`
+	}{"done", committed, drained.Moved, drained.Lost, freezes},
 		"Drained in %v: %s moved, %d lost.", since(began), count(drained.Moved, "task"), drained.Lost)
 	if err = errors.Join(view.err, err); err == nil && drained.Lost > 0 {
 		return exitStatus(exitLost)
@@ -139,6 +145,8 @@ type drainEventJSON struct {
 	Cold       bool           `json:"cold,omitempty"`
 	Engine     client.Engine  `json:"engine,omitempty"`
 	NotStandby string         `json:"not_standby,omitempty"`
+	FrozenUs   int64          `json:"frozen_us,omitempty"`
+	OverLimit  bool           `json:"over_limit,omitempty"`
 	*progressRow
 }
 
@@ -174,16 +182,12 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 		record = drainEventJSON{
 			Event: "move_ended", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To,
 			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Cold: e.Cold,
-			Engine: e.Engine, NotStandby: e.NotStandby,
+			Engine: e.Engine, NotStandby: e.NotStandby, FrozenUs: e.Frozen.Microseconds(), OverLimit: e.OverLimit,
 		}
 		if e.Outcome == client.Committed || e.Outcome == client.Lost {
 			v.ended++
 		}
-		if e.Outcome != client.Committed {
-			line = fmt.Sprintf("%v on %s: %v", cmp.Or(e.Name, e.ID.String()), e.From, &client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail})
-		} else if e.Cold {
-			line = fmt.Sprintf("%v was stopped on %s, and started afresh on %s.", cmp.Or(e.Name, e.ID.String()), e.From, e.To)
-		}
+		line = describeEnd(e)
 	case client.HostEmptied:
 		record = drainEventJSON{Event: "host_emptied", Host: e.Host}
 	case client.HostSafe:
@@ -210,6 +214,22 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 		line = strings.Join(lines, "\n")
 	}
 	return record, line
+}
+
+// describeEnd is empty for a live move that went well.
+func describeEnd(e client.MoveEnded) string {
+	task := cmp.Or(e.Name, e.ID.String())
+	switch failure := (&client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail}); {
+	case e.Outcome != client.Committed && e.Frozen > 0:
+		return fmt.Sprintf("%v on %s, after a freeze of %s: %v", task, e.From, stallText(e.Frozen), failure)
+	case e.Outcome != client.Committed:
+		return fmt.Sprintf("%v on %s: %v", task, e.From, failure)
+	case e.Cold:
+		return fmt.Sprintf("%v was stopped on %s, and started afresh on %s.", task, e.From, e.To)
+	case e.OverLimit:
+		return fmt.Sprintf("%v has moved from %s to %s, but was frozen for %s.", task, e.From, e.To, stallText(e.Frozen))
+	}
+	return ""
 }
 
 const (

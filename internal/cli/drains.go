@@ -70,6 +70,8 @@ type drainRow struct {
 	AllowCold    bool              `json:"allow_cold,omitempty"`
 	DeadlineMs   int64             `json:"deadline_ms,omitempty"`
 	BandwidthBps uint64            `json:"bandwidth_bps,omitempty"`
+	MaxStallMs   int64             `json:"max_stall_ms,omitempty"`
+	Freezes      *freezesRow       `json:"freezes,omitempty"`
 	Progress     *progressRow      `json:"progress,omitempty"`
 	Hosts        []hostRow         `json:"hosts,omitempty"`
 	Targets      []string          `json:"targets,omitempty"`
@@ -83,6 +85,7 @@ func newDrainRow(d client.DrainInfo) drainRow {
 		Tasks: d.Tasks, Moving: d.Moving, Moved: d.Moved, Lost: d.Lost, Waits: waitRows(d.Waits), Caller: d.Caller, Term: d.Term,
 		AgeMs: d.Age.Milliseconds(), Mode: d.Mode, Reason: d.Reason, OverMs: d.Over.Milliseconds(), Parallel: d.Parallel, LimitedBy: d.LimitedBy,
 		AllowCold: d.AllowCold, DeadlineMs: d.Deadline.Milliseconds(), BandwidthBps: d.Bandwidth, Progress: newProgressRow(d.Progress),
+		MaxStallMs: d.MaxStall.Milliseconds(), Freezes: newFreezesRow(d.Freezes),
 		Targets: d.Targets, ExcludeRacks: d.ExcludeRacks, planFile: planFile{GroupLimits: map[string]*yamlfile.Whole{}},
 	}
 	for group, limit := range d.GroupLimits {
@@ -194,6 +197,9 @@ func (a *app) drainsGetCommand() *cobra.Command {
 		for _, line := range r.Progress.lines() {
 			errs = append(errs, a.say("%s", line))
 		}
+		if r.Freezes != nil {
+			errs = append(errs, a.say("%v", r.Freezes))
+		}
 		if r.LimitedBy != "" {
 			errs = append(errs, a.say("Its pace is set by: %s.", r.LimitedBy))
 		}
@@ -215,7 +221,7 @@ func (a *app) drainsFollowCommand() *cobra.Command {
 
 func (a *app) drainsUpdateCommand() *cobra.Command {
 	var update client.DrainUpdate
-	cmd := &cobra.Command{Use: "update ID", Short: "Change a drain's plan, pace or deadline", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "update ID", Short: "Change a drain's plan, pace or limits", Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
 	plan := planFlag(cmd)
 	unplan := flags.StringSlice("unplan", nil, "`tasks` to take out of the plan")
@@ -225,7 +231,9 @@ func (a *app) drainsUpdateCommand() *cobra.Command {
 	deadline := flags.Duration("deadline", 0, "the time from now within which to empty its hosts; 0 removes the deadline")
 	var bandwidth uint64
 	flags.Var((*bitRate)(&bandwidth), "bandwidth", bandwidthUsage+"; 0 removes the limit")
-	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel", "bandwidth", "allow-cold", "deadline")
+	var maxStall time.Duration
+	maxStallFlag(cmd, &maxStall, "the longest `duration` for which a live move may freeze a task, or none")
+	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel", "bandwidth", "allow-cold", "deadline", "max-stall")
 	requestIDFlag(cmd, &update.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		update.ID = args[0]
@@ -248,6 +256,9 @@ func (a *app) drainsUpdateCommand() *cobra.Command {
 		}
 		if flags.Changed("allow-cold") {
 			update.AllowCold = allowCold
+		}
+		if flags.Changed("max-stall") {
+			update.MaxStall = &maxStall
 		}
 		if flags.Changed("deadline") {
 			update.Deadline = deadline

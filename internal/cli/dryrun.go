@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -21,6 +22,8 @@ type forecastRow struct {
 	Remedy     string            `json:"remedy,omitempty"`
 	Engine     client.Engine     `json:"engine,omitempty"`
 	NotStandby string            `json:"not_standby,omitempty"`
+	StallUs    int64             `json:"stall_us,omitempty"`
+	StallCause string            `json:"stall_cause,omitempty"`
 }
 
 func (r forecastRow) cells() []any {
@@ -30,14 +33,21 @@ func (r forecastRow) cells() []any {
 		}
 		return humanize.IBytes(bytes)
 	}
-	return []any{r.ID, r.Name, r.From, r.To, r.Method, size(r.Memory), size(r.Disk), r.Engine}
+	return []any{r.ID, r.Name, r.From, r.To, r.Method, size(r.Memory), size(r.Disk), r.Engine, stallText(r.stall())}
 }
+
+func (r forecastRow) stall() time.Duration { return time.Duration(r.StallUs) * time.Microsecond }
+
+// explainedStall is the least forecast whose cause is printed. JSON has every cause.
+const explainedStall = 100 * time.Millisecond
 
 // showForecast prints a dry run, and fails if the drain could not finish.
 func (a *app) showForecast(f client.DrainForecast) error {
 	rows := make([]forecastRow, len(f.Tasks))
 	for i, t := range f.Tasks {
-		rows[i] = forecastRow(t)
+		rows[i] = forecastRow{
+			t.ID, t.Name, t.From, t.To, t.Method, t.Memory, t.Disk, t.Obstacle, t.Remedy, t.Engine, t.NotStandby, t.Stall.Microseconds(), t.StallCause,
+		}
 	}
 	var err error
 	if a.json {
@@ -56,7 +66,7 @@ func (a *app) showForecast(f client.DrainForecast) error {
 }
 
 func (a *app) sayForecast(f client.DrainForecast, rows []forecastRow) error {
-	errs := []error{printSlice(a, []string{"ADDRESS", "NAME", "FROM", "TO", "MOVE", "MEMORY", "DISK", "ENGINE"}, rows...), a.say("")}
+	errs := []error{printSlice(a, []string{"ADDRESS", "NAME", "FROM", "TO", "MOVE", "MEMORY", "DISK", "ENGINE", "STALL"}, rows...), a.say("")}
 	methods := make(map[client.MoveMethod]int)
 	for _, r := range rows {
 		if methods[r.Method]++; r.Obstacle != "" {
@@ -64,6 +74,9 @@ func (a *app) sayForecast(f client.DrainForecast, rows []forecastRow) error {
 		}
 		if r.NotStandby != "" {
 			errs = append(errs, a.say("%s would move by CRIU: %s.", cmp.Or(r.Name, r.ID.String()), r.NotStandby))
+		}
+		if r.Method == client.MovesLive && r.stall() >= explainedStall {
+			errs = append(errs, a.say("%s would stall for about %s: %s.", cmp.Or(r.Name, r.ID.String()), stallText(r.stall()), r.StallCause))
 		}
 		if r.Remedy != "" {
 			errs = append(errs, a.say("  Remedy: %s.", r.Remedy))

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,8 +27,10 @@ func (a *app) moveCommand() *cobra.Command {
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	expectVersionFlag(cmd, &request.ExpectedVersion)
 	cmd.Flags().BoolVar(&request.Cold, "cold", false, "stop the task, and start it afresh at the target; its connections end")
+	maxStallFlag(cmd, &request.MaxStall, maxStallUsage)
+	cmd.MarkFlagsMutuallyExclusive("cold", "max-stall")
 	cancel := cmd.Flags().Bool("cancel", false, "cancel the task's open move instead")
-	for _, other := range []string{"to", "exclude-rack", "expect-version", "cold"} {
+	for _, other := range []string{"to", "exclude-rack", "expect-version", "cold", "max-stall"} {
 		cmd.MarkFlagsMutuallyExclusive("cancel", other)
 	}
 	requestIDFlag(cmd, &request.RequestID)
@@ -40,16 +44,20 @@ func (a *app) moveCommand() *cobra.Command {
 		}
 		began := time.Now()
 		moved, err := s.Move(ctx, request)
+		if failed, is := errors.AsType[*client.Error](err); is && moved.Frozen > 0 {
+			failed.Detail += fmt.Sprintf(" (the task was frozen for %s)", stallText(moved.Frozen))
+		}
 		if err != nil {
 			return err
 		}
 		return a.result(struct {
 			outcomeJSON
-			MoveID addr.Revision `json:"move_id"`
-			From   string        `json:"from"`
-			To     string        `json:"to"`
-			Task   taskRow       `json:"task"`
-		}{committed, moved.MoveID, moved.From, moved.To, newTaskRow(moved.Task)},
+			MoveID   addr.Revision `json:"move_id"`
+			From     string        `json:"from"`
+			To       string        `json:"to"`
+			Task     taskRow       `json:"task"`
+			FrozenUs int64         `json:"frozen_us,omitempty"`
+		}{committed, moved.MoveID, moved.From, moved.To, newTaskRow(moved.Task), moved.Frozen.Microseconds()},
 			"Moved %v from %s to %s in %v (version %d).", refText(refs[0]), moved.From, moved.To, since(began), moved.Task.Version)
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 const maxStopTimeout = 24 * time.Hour
 
-// stoppingFlags are how `perch run` is told of cold moves.
+// stoppingFlags are how `perch run` is told of cold moves, and of the greatest stall of live ones.
 func stoppingFlags(cmd *cobra.Command, s *supervisor.Stopping) {
 	s.Signal, s.Timeout = unix.SIGTERM, supervisor.StopGrace
 	flags := cmd.Flags()
@@ -24,6 +24,7 @@ func stoppingFlags(cmd *cobra.Command, s *supervisor.Stopping) {
 		}
 		return nil
 	})
+	maxStallFlag(cmd, &s.MaxStall, "the longest `duration` for which any live move may freeze the program, or none")
 	flags.Func("stop-signal", "the `signal` that stops the program for a cold move (default TERM)", func(text string) error {
 		if s.Signal = unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(text), "SIG")); s.Signal == 0 {
 			return errors.New("want a signal's name, such as INT")

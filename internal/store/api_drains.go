@@ -42,7 +42,7 @@ func (s service) Drain(ctx context.Context, call *connect.Request[perchv1.DrainR
 	case err != nil:
 		return err
 	case plan == nil:
-		return emit(stream, drainDone(driver.Page{End: &o}))
+		return emit(stream, drainDone(nil, driver.Page{End: &o}))
 	}
 	return s.streamDrain(ctx, stream, key, plan, call.Msg.AfterSequence)
 }
@@ -70,7 +70,7 @@ func (s service) drainCommand(ctx context.Context, req *perchv1.DrainRequest) (s
 		Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts},
 		Targets:   req.Targets, ExcludeRacks: req.ExcludeRacks, Over: parseOver(req.OverMs), Parallel: req.Parallel,
 		Plan: plan, Mode: state.DrainMode(mode), Paused: req.Paused, Reason: req.Reason,
-		AllowCold: req.AllowCold, Deadline: parseOver(req.DeadlineMs), Bandwidth: req.BandwidthBps,
+		AllowCold: req.AllowCold, Deadline: parseOver(req.DeadlineMs), Bandwidth: req.BandwidthBps, MaxStall: parseOver(req.MaxStallMs),
 	}, names...)
 	if err != nil {
 		return cmd, err
@@ -180,7 +180,7 @@ func (s service) streamDrain(ctx context.Context, stream *drainStream, key state
 			return err
 		}
 		if page.End != nil {
-			return emit(stream, append(events, drainDone(page))...)
+			return emit(stream, events...)
 		}
 		after += uint64(len(events))
 		if !time.Now().Before(look) {
@@ -217,10 +217,11 @@ func (s service) standing(ctx context.Context, key state.Key) (*perchv1.DrainWai
 	return waiting, progress, nil
 }
 
-// follow returns the next events of a drain, or none if there are none by the deadline.
+// follow returns the next events of a drain, with `done` after its last, or none if there are none by the deadline.
 func (s service) follow(ctx context.Context, deadline time.Time, key state.Key, after uint64) (driver.Page, []*perchv1.DrainEvent, error) {
 	var page driver.Page
 	var names [][3]string
+	var last *perchv1.DrainEvent
 	brief, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := s.await(brief, func(now time.Time, done func(error)) func() {
@@ -228,6 +229,9 @@ func (s service) follow(ctx context.Context, deadline time.Time, key state.Key, 
 			page = p
 			for _, e := range p.Events {
 				names = append(names, [3]string{s.core.Machine.Name(e.Task.ID), hostName(s.core.Machine, e.From), hostName(s.core.Machine, e.To)})
+			}
+			if p.End != nil {
+				last = drainDone(s.core.Machine, p)
 			}
 			done(err)
 		})
@@ -244,6 +248,9 @@ func (s service) follow(ctx context.Context, deadline time.Time, key state.Key, 
 	for i, e := range page.Events {
 		events[i] = drainEvent(e, names[i][0], names[i][1], names[i][2])
 		events[i].Sequence = page.First + uint64(i)
+	}
+	if last != nil {
+		events = append(events, last)
 	}
 	return page, events, nil
 }
@@ -338,6 +345,9 @@ func (s service) UpdateDrain(ctx context.Context, call *connect.Request[perchv1.
 	}
 	if req.OverMs != nil {
 		op.Over = new(parseOver(*req.OverMs))
+	}
+	if req.MaxStallMs != nil {
+		op.MaxStall = new(parseOver(*req.MaxStallMs))
 	}
 	if req.DeadlineMs != nil {
 		op.Deadline = new(parseOver(*req.DeadlineMs))

@@ -53,6 +53,7 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 			Address: f.Task.String(), Name: f.Name, From: f.From.Name, To: f.Target, Method: moveMethods[f.Method],
 			MemoryBytes: f.Size.Memory, DiskBytes: f.Size.Disk, Obstacle: f.Obstacle, Remedy: f.Remedy,
 			Engine: engines[f.Engine.Name], NotStandby: f.Engine.NotStandby,
+			StallUs: uint64(f.Stall.Time.Microseconds()), StallCause: f.Stall.Cause,
 		})
 	}
 	return respond(res, err)

@@ -19,7 +19,7 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	if err != nil {
 		return nil, err
 	}
-	cmd, err := command(ctx, req, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks, Cold: req.Cold}, names...)
+	cmd, err := command(ctx, req, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks, Cold: req.Cold, MaxStall: parseOver(req.MaxStallMs)}, names...)
 	if err == nil {
 		err = s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
 	}
@@ -30,7 +30,7 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
 		res.MoveId, res.Task, res.From, res.To = uint64(o.Move), s.outcomeRow(m, o).message(), hostName(m, o.From), hostName(m, o.To)
 	})
-	res.Result = result(o)
+	res.Result, res.FrozenUs = result(o), uint64(o.Frozen.Microseconds())
 	return respond(res, err)
 }
 

@@ -45,6 +45,7 @@ var causes = map[state.Cause]perchv1.Cause{
 	state.NoRoom:           perchv1.Cause_CAUSE_NO_ROOM,
 	state.DeadlineNear:     perchv1.Cause_CAUSE_DEADLINE_NEAR,
 	state.Fallback:         perchv1.Cause_CAUSE_FALLBACK,
+	state.Stalled:          perchv1.Cause_CAUSE_STALLED,
 }
 
 func waitMessage(w driver.Wait) *perchv1.DrainWait {
@@ -82,6 +83,7 @@ func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 		Caller: d.Origin.Caller, Term: d.Origin.Term, AgeMs: uint64(s.core.Machine.Since(d.Begun).Milliseconds()),
 		Mode: drainModes[d.Mode], Reason: d.Reason, OverMs: uint64(d.Over.Milliseconds()), Parallel: d.Parallel,
 		AllowCold: d.AllowCold, DeadlineMs: uint64(d.Deadline.Milliseconds()), BandwidthBps: d.Bandwidth, Progress: s.progressMessage(now, d),
+		MaxStallMs: uint64(d.MaxStall.Milliseconds()), Freezes: freezesMessage(m, d.Freezes),
 	}
 	bound, _ := s.core.Bound(now, d)
 	out.LimitedBy = bound.String()
@@ -127,7 +129,7 @@ func drainEvent(e state.Event, name, from, to string) *perchv1.DrainEvent {
 			Address: e.Task.ID.String(), Name: name, From: from, To: to, MoveId: uint64(e.Move),
 			Result:  result(state.Outcome{Status: e.Status, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Revision: e.Revision}),
 			Locator: locatorText(e.Task.Locator), Version: uint64(e.Task.Version), Epoch: e.Task.Epoch, Cold: e.Cold,
-			Engine: engines[e.Engine.Name], NotStandby: e.Engine.NotStandby,
+			Engine: engines[e.Engine.Name], NotStandby: e.Engine.NotStandby, FrozenUs: uint64(e.Frozen.Microseconds()), OverLimit: e.OverLimit,
 		}}
 	case state.HostEmptied:
 		out.Event = &perchv1.DrainEvent_HostEmptied{HostEmptied: &perchv1.HostEmptied{Host: from}}
@@ -145,8 +147,17 @@ func drainEvent(e state.Event, name, from, to string) *perchv1.DrainEvent {
 	return out
 }
 
-func drainDone(p driver.Page) *perchv1.DrainEvent {
-	return &perchv1.DrainEvent{Event: &perchv1.DrainEvent_Done{Done: &perchv1.DrainDone{Result: result(*p.End), Moved: p.Moved, Lost: p.Lost}}}
+// drainDone needs no machine for a drain that was refused.
+func drainDone(m *state.Machine, p driver.Page) *perchv1.DrainEvent {
+	done := &perchv1.DrainDone{Result: result(*p.End), Moved: p.Moved, Lost: p.Lost, Freezes: freezesMessage(m, p.Freezes)}
+	return &perchv1.DrainEvent{Event: &perchv1.DrainEvent_Done{Done: done}}
+}
+
+func freezesMessage(m *state.Machine, f state.Freezes) *perchv1.Freezes {
+	if f.Task == 0 {
+		return nil
+	}
+	return &perchv1.Freezes{LongestUs: uint64(f.Longest.Microseconds()), Address: f.Task.String(), Name: m.Name(f.Task), OverLimit: f.OverLimit}
 }
 
 // listedTrouble bounds each list that describeDrains adds to a status.

@@ -20,6 +20,7 @@ type program struct {
 func (p *program) Assess(_ context.Context, _ []criu.Tree, report *mover.Report) error {
 	if r := p.recipe; r != nil {
 		report.Cold, report.ColdPolicy, report.StopTimeout = r.check() == nil, r.Policy, r.Timeout
+		report.MaxStall = r.MaxStall
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ type Stopping struct {
 	Policy  mover.ColdPolicy `json:"policy,omitempty"`
 	Signal  syscall.Signal   `json:"signal,omitempty"`
 	Timeout time.Duration    `json:"timeout,omitempty"` // until SIGKILL
+	// MaxStall limits its stop for a live move.
+	MaxStall time.Duration `json:"maxStall,omitempty"`
 }
 
 // A Recipe is how a program was started.

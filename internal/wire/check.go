@@ -100,6 +100,9 @@ type Assessment struct {
 	Demands []Demand
 	// Engine is set only without an Obstacle, whose room it takes.
 	Engine Engine
+	// Stall takes that room too. MaxStall is the task's own limit on it, or zero.
+	Stall    StallForecast
+	MaxStall time.Duration
 }
 
 // A Demand is what a task's files would take of one file system.
@@ -115,7 +118,8 @@ const MaxDemands = 16
 // AddPaths takes as many as fit in a message, beside the obstacle and its remedy.
 func (a *Assessment) AddPaths(paths []string) {
 	const spare, lengthSize = 64, 2
-	room := spare + 2*MaxDetail - min(len(a.Obstacle), MaxDetail) - min(len(a.Remedy), MaxDetail) - min(len(a.Engine.NotStandby), MaxDetail)
+	room := spare + 2*MaxDetail - min(len(a.Obstacle), MaxDetail) - min(len(a.Remedy), MaxDetail) - min(len(a.Engine.NotStandby), MaxDetail) -
+		len(a.Stall.Cause) - len(a.Stall.Remedy)
 	for _, path := range paths {
 		if size := lengthSize + len(path); size <= room && len(path) <= MaxDetail {
 			a.Paths, room = append(a.Paths, path), room-size
@@ -233,6 +237,12 @@ func (m *CheckReply) code(c *coder) {
 			later(c, func() {
 				u8(c, &m.Assessment.Engine.Name)
 				detail(c, &m.Assessment.Engine.NotStandby)
+				later(c, func() {
+					u64(c, &m.Assessment.MaxStall)
+					u64(c, &m.Assessment.Stall.Time)
+					detail(c, &m.Assessment.Stall.Cause)
+					detail(c, &m.Assessment.Stall.Remedy)
+				})
 			})
 		})
 	})

@@ -190,6 +190,7 @@ const (
 	CauseObstacle                          // the source found, before the freeze, that the task cannot move in this way
 	CauseNoRoom                            // the target lacks the memory or the disk
 	CauseFallback                          // an engine has failed at either host, and the source will use another; it needs cluster version 0.7
+	CauseStalled                           // the freeze reached its limit; it needs cluster version 0.7
 )
 
 func (c Cause) String() string {
@@ -197,6 +198,7 @@ func (c Cause) String() string {
 		"no cause was given", "the move was cancelled", "an agent restarted", "the target does not answer", "the target is too slow",
 		"the target could not prepare", "the restore failed", "the task could not be resumed", "the checkpoint failed",
 		"the task has ended on its source", "the task cannot move", "the target has no room", "the task needs another engine",
+		"the freeze was too long",
 	}
 	if int(c) >= len(names) {
 		return "a cause that this build does not know"

@@ -15,6 +15,8 @@ import (
 const (
 	// PolicyKey is the annotation with a pod's Policy.
 	PolicyKey = "perch.example/move"
+	// MaxStallKey is the annotation with the longest that a move may freeze a pod.
+	MaxStallKey = "perch.example/max-stall"
 	// MovingKey marks both pods of a move. They have one address, so an admission policy keeps either from reporting it
 	// as unready, which would take it out of its Services.
 	MovingKey = pod.MovingKey
@@ -101,6 +103,10 @@ type Status struct {
 	RequestID string `json:"requestID,omitempty"`
 	// FailedNodes are those on which the move's earlier twins have failed.
 	FailedNodes []string `json:"failedNodes,omitempty"`
+	// MaxStall is the limit as the move began. It stays, since a repeated request must be the same.
+	MaxStall metav1.Duration `json:"maxStall,omitzero"`
+	// Frozen is the longest that the pod has been frozen, in any try or hop.
+	Frozen metav1.Duration `json:"frozen,omitzero"`
 	// Tries is how many more twins may be made.
 	Tries int `json:"tries,omitempty"`
 

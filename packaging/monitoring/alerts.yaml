@@ -111,10 +111,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Hosts that evict over 100 mappings a second: {{ $value }}."}
       - alert: PerchLongFreezes
-        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(perch_host_freeze_seconds_bucket[10m]))) > 5
-        for: 15m
+        expr: sum by (cluster) (increase(perch_store_long_freezes_total[15m])) > 0
         labels: {severity: warning}
-        annotations: {summary: "Over 1% of moves freeze their task for more than 5 s."}
+        annotations: {summary: "A move has frozen its task for longer than its limit. The leader's log names it."}
       - alert: PerchDatagramsDropped
         expr: sum by (cluster, reason) (rate(perch_drops_total{reason=~"unauthenticated|wrong_version|send_failed|inbox_full|hold_full|no_router"}[5m])) > 1
         for: 5m

@@ -271,17 +271,16 @@ tests:
       - alertname: PerchCachesTooSmall
         eval_time: 59m
         exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that evict over 100 mappings a second: 1."}}]
-  - name: "PerchLongFreezes: one in ten is long"
+  - name: "PerchLongFreezes: one freeze in a drain of a minute"
     interval: 1m
     input_series:
-      - {series: 'perch_host_freeze_seconds_bucket{le="5"}', values: 0+100x29 2990+90x30}
-      - {series: 'perch_host_freeze_seconds_bucket{le="10"}', values: 0+100x29 3000+100x30}
-      - {series: 'perch_host_freeze_seconds_bucket{le="+Inf"}', values: 0+100x29 3000+100x30}
+      - {series: perch_store_long_freezes_total, values: 0+0x29 1+0x30}
     alert_rule_test:
       - {alertname: PerchLongFreezes, eval_time: 29m}
+      - {alertname: PerchLongFreezes, eval_time: 59m}
       - alertname: PerchLongFreezes
-        eval_time: 59m
-        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Over 1% of moves freeze their task for more than 5 s."}}]
+        eval_time: 31m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A move has frozen its task for longer than its limit. The leader's log names it."}}]
   - name: "PerchDatagramsDropped: packets for deleted tasks do not count"
     interval: 1m
     input_series:

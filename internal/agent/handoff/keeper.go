@@ -58,7 +58,7 @@ type Stats struct {
 	Tasks, OpenMoves int
 	// IncomingBytes is the state that has arrived, and that no runtime has taken yet.
 	IncomingBytes int
-	// FreezeTimes run from freezing a task to releasing or thawing it.
+	// FreezeTimes run from freezing a task to releasing it, or to its running again.
 	FreezeTimes histogram.Histogram
 	// Unexpected counts messages that are malformed, or for another incarnation.
 	Unexpected uint64

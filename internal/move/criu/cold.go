@@ -41,7 +41,7 @@ func (c *Container) Assess(_ context.Context, _ []Tree, report *mover.Report) er
 		}
 		facts.Labels, facts.StopTimeout = append(facts.Labels, m.Config.Annotations), max(facts.StopTimeout, timeout)
 	}
-	report.Cold, report.ColdPolicy, report.StopTimeout = true, mover.ColdPolicy(facts.ColdPolicy()), facts.StopTimeout
+	facts.AddPolicies(report)
 	return nil
 }
 

@@ -20,7 +20,9 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 		o.EvenCold = true
 		return mover.Report{Obstacles: []mover.Obstacle{o}}, nil
 	}
-	if err := p.addSize(&report, trees); err != nil {
+	counted := listed(trees)
+	unnamed, err := p.addSize(&report, counted)
+	if err != nil {
 		return report, err
 	}
 	for o := range p.failures(t, trees, running) {
@@ -29,6 +31,9 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 	departures, notStandby := p.planStandbys(trees)
 	departures.close()
 	report.Engine = engineFor(notStandby)
+	if report.Stall, err = forecastStall(report.Engine.Name, counted, unnamed); err != nil {
+		return report, err
+	}
 	parts := []any{p.workload}
 	for _, c := range p.carriers {
 		parts = append(parts, c)

@@ -26,21 +26,23 @@ const (
 type measure struct {
 	*mover.Report
 	counted map[[2]uint64]bool // by device and inode
+	unnamed *uint64            // the bytes of shared memory and deleted files
 }
 
-func (p *Pipeline) addSize(report *mover.Report, trees []Tree) error {
-	m := measure{report, map[[2]uint64]bool{}}
-	for _, tree := range listed(trees) {
+// addSize takes listed trees. It returns the bytes of their shared memory and deleted files.
+func (p *Pipeline) addSize(report *mover.Report, trees []Tree) (unnamed uint64, err error) {
+	m := measure{report, map[[2]uint64]bool{}, &unnamed}
+	for _, tree := range trees {
 		for _, add := range []func(Tree) error{m.addPrivate, m.addUnnamed, m.addSystemV} {
 			if err := add(tree); err != nil {
-				return err
+				return 0, err
 			}
 		}
 	}
 	if c, is := p.workload.(*Container); is {
-		return m.addTmpfs(c)
+		return unnamed, m.addTmpfs(c)
 	}
-	return nil
+	return unnamed, nil
 }
 
 // isNew reports whether the file that a path leads to has yet to be counted.
@@ -126,6 +128,7 @@ func (m measure) addUnnamedFile(link, name string) error {
 		return os.NewSyscallError("statfs", err)
 	}
 	size := uint64(file.Blocks) * 512
+	*m.unnamed += size
 	if m.TargetExtra.Memory += size; system.Type == unix.TMPFS_MAGIC || system.Type == unix.HUGETLBFS_MAGIC {
 		m.Memory += size
 	} else {
@@ -166,6 +169,7 @@ func (m measure) addSystemV(tree Tree) error {
 				}
 				m.Memory += size
 				m.TargetExtra.Memory += size
+				*m.unnamed += size
 			}
 		}
 		return err

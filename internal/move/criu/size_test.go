@@ -41,7 +41,7 @@ func TestATasksSizeHasWhatNoProcessHasTouched(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var r mover.Report
-			must(0, new(Pipeline).addSize(&r, []Tree{python(t, "N = 64 << 20; "+c.code)}))
+			must(new(Pipeline).addSize(&r, listed([]Tree{python(t, "N = 64 << 20; "+c.code)})))
 			got := [3]uint64{(r.Memory + r.Disk) / size, (r.SourceExtra.Memory - workingMemory) / size, (r.TargetExtra.Memory - workingMemory) / size}
 			if want := [3]uint64{1, c.atSource, 1}; got != want {
 				t.Errorf("the size, the source's extra and the target's count it %v times, want %v", got, want)

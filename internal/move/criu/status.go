@@ -27,7 +27,8 @@ type status struct {
 	pending         uint64 // and for each that waits for any of its threads
 	ownPending      uint64 // or for this one
 	resident        uint64 // bytes of private memory, and of swap
-	ownID           int    // in its own PID namespace, which a restore keeps
+	threads         int
+	ownID           int // in its own PID namespace, which a restore keeps
 }
 
 func (s status) awaits(signal unix.Signal) bool { return hasSignal(s.pending, signal) }
@@ -59,6 +60,7 @@ func readStatus(pid int) (s status, err error) {
 			_, err = fmt.Sscan(value, &kilobytes)
 			s.resident += kilobytes << 10
 		case "Threads":
+			s.threads, err = strconv.Atoi(value)
 			s.ended, s.headless = s.ended && (value == "0" || value == "1"), s.ended && value != "0" && value != "1"
 		case "SigPnd":
 			s.ownPending, err = strconv.ParseUint(value, 16, 64)

@@ -103,8 +103,9 @@ func assessmentOf(report mover.Report) wire.Assessment {
 	}
 	a.Obstacle, a.Remedy = strings.Join(reasons, "; "), strings.Join(slices.Compact(remedies), "; ")
 	if a.Obstacle == "" {
-		a.Engine = engineOf(report.Engine)
+		a.Engine, a.Stall = engineOf(report.Engine), stallOf(report.Stall)
 	}
+	a.MaxStall = min(max(report.MaxStall, 0), wire.NoMaxStall)
 	a.AddPaths(report.Paths)
 	switch {
 	case report.ColdPolicy == mover.ForbidCold:
@@ -116,6 +117,11 @@ func assessmentOf(report mover.Report) wire.Assessment {
 		a.Cold = wire.ColdIfAsked
 	}
 	return a
+}
+
+func stallOf(s mover.Stall) wire.StallForecast {
+	clipped := func(text string, most int) string { return strings.ToValidUTF8(text[:min(len(text), most)], "") }
+	return wire.StallForecast{Time: min(max(s.Time, 0), wire.NoMaxStall), Cause: clipped(s.Cause, wire.MaxStallCause), Remedy: clipped(s.Remedy, wire.MaxStallRemedy)}
 }
 
 // Free implements agent.Assessor.

@@ -154,8 +154,7 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 			report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: "its host cannot note the move: " + full.Error(), Remedy: "make room on that disk", EvenCold: true})
 		}
 		report.Needs = prependNeeds(report.Needs, n.Engine(), facts.Needs)
-		// Stopping a fleeting container would remove it, files and all.
-		report.Cold, report.ColdPolicy, report.StopTimeout = facts.Fleeting == "", mover.ColdPolicy(facts.ColdPolicy()), facts.StopTimeout
+		facts.AddPolicies(&report)
 		return errors.Join(err, transit.Drafts.Remove(n))
 	})
 	return report, err

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/mover"
 )
 
-// The labels by which a container speaks of its cold moves.
+// The labels by which a container speaks of its moves.
 const (
 	coldLabel        = "perch.example/cold"
 	stopTimeoutLabel = "perch.example/stop-timeout" // for a runtime that keeps none
+	maxStallLabel    = "perch.example/max-stall"
 )
 
 // Facts are what a runtime says of a task, besides its note.
@@ -38,6 +42,25 @@ type Need struct {
 func (f *Facts) Need(kind, name string, present bool) {
 	if need := (Need{kind, name, present}); !slices.Contains(f.Needs, need) {
 		f.Needs = append(f.Needs, need)
+	}
+}
+
+// AddPolicies gives a report what the containers say of their moves. A limit that cannot be read stops live moves, since
+// nobody knows how long a stall the task can bear.
+func (f Facts) AddPolicies(report *mover.Report) {
+	// Stopping a fleeting container would remove it, files and all.
+	report.Cold, report.ColdPolicy, report.StopTimeout = f.Fleeting == "", mover.ColdPolicy(f.ColdPolicy()), f.StopTimeout
+	for _, labels := range f.Labels {
+		text, set := labels[maxStallLabel]
+		if !set {
+			continue
+		}
+		limit, err := wire.ParseMaxStall(text)
+		if err != nil {
+			report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: "its label " + maxStallLabel + " is wrong: " + err.Error(), Remedy: "correct the label"})
+			return
+		}
+		report.MaxStall = min(cmp.Or(report.MaxStall, limit), limit)
 	}
 }
 

@@ -92,6 +92,7 @@ func (l *leader) hearCheck(now time.Time, from addr.Locator, m *wire.CheckReply)
 		reply := *m
 		a := &reply.Assessment
 		a.Needs, a.Obstacle, a.Remedy = bytes.Clone(a.Needs), state.Printable(a.Obstacle), state.Printable(a.Remedy)
+		a.Stall.Cause, a.Stall.Remedy = state.Printable(a.Stall.Cause), state.Printable(a.Stall.Remedy)
 		a.Paths = append([]string(nil), a.Paths...)
 		a.StopTimeout = min(max(a.StopTimeout, 0), state.MaxOver)
 		l.endCheck(now, c, reply, nil)

@@ -77,7 +77,7 @@
 //     No host gets more than three tries.
 //   - room and cold moves: The leader asks each source for its tasks' sizes and obstacles, and decides from those and
 //     from hosts' room where each goes, and whether live or cold. See assess.go.
-//   - giving up: At an obstacle, or after 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
+//   - giving up: At an obstacle, or after 2 freezes that reached their limit, 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
 //     the drain is resumed or the task is planned anew.
 //   - a hung host: One that has not answered for 1 s delays only its own tasks. While other hosts of the drain
 //     answer, its moves count towards no parallel. They are cancelled after 10 s, or at once if they hold up a group or

@@ -52,6 +52,9 @@ type Stats struct {
 	Limited schedule.Times
 	// CommitTimes run from proposing an entry to applying it, and MoveTimes from a move's begin to its commit.
 	CommitTimes, MoveTimes histogram.Histogram
+	// FreezeTimes are those of live moves, aborted ones too. LongFreezes of them were longer than their limits.
+	FreezeTimes histogram.Histogram
+	LongFreezes uint64
 }
 
 // A Driver is a wire.Node. All its methods run on the log's thread, and Tick must follow each batch
@@ -113,6 +116,7 @@ type leader struct {
 	words     map[addr.Revision]bool
 	// noting and cancelling hold the moves for which such a command is on its way through the log.
 	noting, cancelling map[addr.Revision]bool
+	refusedAt          map[addr.Revision]time.Time // see awaitsSource
 	failing            map[state.HostID]*FailingTarget
 	failed             map[addr.ID]bool
 	zoning             map[addr.Locator]bool // a SetZone is with the log
@@ -171,6 +175,7 @@ func (d *Driver) lead(now time.Time) {
 		calls:      make(map[state.Key][]*call),
 		words:      make(map[addr.Revision]bool),
 		noting:     make(map[addr.Revision]bool),
+		refusedAt:  make(map[addr.Revision]time.Time),
 		cancelling: make(map[addr.Revision]bool),
 		failing:    make(map[state.HostID]*FailingTarget),
 		failed:     make(map[addr.ID]bool),

@@ -23,6 +23,7 @@ type Page struct {
 	// End is set when no event will follow, with the drain's totals.
 	End         *state.Outcome
 	Moved, Lost uint32
+	Freezes     state.Freezes
 }
 
 // publisher releases a drain's events in order, each commit once it has been announced. Followers
@@ -79,7 +80,7 @@ func (l *leader) page(drain *state.Drain, after, upTo uint64, ended bool) Page {
 	p := Page{Events: l.m.AsOfNow(drain.Events[after-drain.Dropped : last-drain.Dropped]), First: after + 1}
 	if ended && last == upTo {
 		o := l.m.DrainOutcome(drain)
-		p.End, p.Moved, p.Lost = &o, drain.Moved, drain.Lost
+		p.End, p.Moved, p.Lost, p.Freezes = &o, drain.Moved, drain.Lost, drain.Freezes
 	}
 	return p
 }
@@ -107,7 +108,7 @@ func (r *drainer) notify(now time.Time) {
 	ended := r.drain.Ended && r.published == r.drain.Sequence()
 	if ended {
 		_, limits := r.queue.Bound(now)
-		r.logger.Info("a drain has ended", "drain", r.drain.ID(), "moved", r.drain.Moved, "lost", r.drain.Lost, "limited_by", limits)
+		r.logger.Info("a drain has ended", "drain", r.drain.ID(), "moved", r.drain.Moved, "lost", r.drain.Lost, "longest_freeze", r.drain.Freezes.Longest, "limited_by", limits)
 		delete(r.drains, r.drain)
 	}
 	followers := r.followers

@@ -48,7 +48,9 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		}
 		switch w := l.m.NewWord(h, r, mv); {
 		case w.Verdict(l.m) != state.Open:
-			l.closeMove(now, w)
+			if !l.awaitsSource(now, w, mv.Frozen > 0) {
+				l.closeMove(now, w)
+			}
 		case w.IsNews(l.m) && !l.noting[w.Move]:
 			l.noting[w.Move] = true
 			l.propose(w, func(time.Time, state.Outcome, error) { delete(l.noting, w.Move) })
@@ -85,6 +87,7 @@ func (l *leader) closed(now time.Time, mv state.ClosedMove) {
 		l.stats.Lost++
 		l.logger.Warn("task lost in mid-move", "move", mv.ID, "task", mv.Task.ID, "from", from.Name, "to", to.Name, "cause", mv.Detail)
 	}
+	l.countFreeze(mv)
 	l.judgeTarget(now, mv)
 	l.moveClosed(now, mv)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,6 +44,8 @@ type Forecast struct {
 	Obstacle, Remedy string
 	// Engine would carry a live move, as far as the source can tell.
 	Engine wire.Engine
+	// Stall is that of a live move, even if the task would not get one.
+	Stall wire.StallForecast
 
 	assessment wire.Assessment
 }
@@ -54,6 +57,7 @@ func (f *Forecast) block(obstacle, remedy string) {
 type run struct {
 	ask       Ask
 	allowCold bool
+	maxStall  time.Duration
 	targets   []*target // the best first
 }
 
@@ -68,7 +72,7 @@ type target struct {
 
 // Run returns a forecast for each of the preview's tasks.
 func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
-	r, all := &run{ask: ask, allowCold: p.AllowCold}, make([]Forecast, len(p.Tasks))
+	r, all := &run{ask: ask, allowCold: p.AllowCold, maxStall: p.MaxStall}, make([]Forecast, len(p.Tasks))
 	for _, h := range p.Targets {
 		r.targets = append(r.targets, &target{PreviewHost: h, filled: make(map[uint64]uint64)})
 	}
@@ -120,6 +124,7 @@ func (r *run) askSource(ctx context.Context, tasks []*Forecast) error {
 		} else if err != nil {
 			return err
 		}
+		reply.Assessment.LimitStall(r.maxStall)
 		f.Method, f.Size, f.assessment, free = Live, reply.Assessment.Size, reply.Assessment, reply.Free
 	}
 	// Each task that leaves makes room for the checkpoint of a larger one.
@@ -151,6 +156,7 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 		return err
 	}
 	a := &f.assessment
+	f.Stall = a.Stall
 	if a.Pinned() {
 		f.block(a.Obstacle, a.Remedy)
 	}
@@ -175,6 +181,7 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 // askAbout asks a task's source again, now that it has a target: a move within one machine meets no obstacle.
 func (r *run) askAbout(ctx context.Context, f *Forecast, to *target) error {
 	reply, err := r.ask(ctx, f.From.ID, wire.Check{Task: f.Task, Peer: to.Locator})
+	reply.Assessment.LimitStall(r.maxStall)
 	if a := reply.Assessment; err == nil && !a.Pinned() && reply.Free.Holds(a.SourceExtra) {
 		f.assessment = a
 	}

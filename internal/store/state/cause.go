@@ -27,8 +27,9 @@ const (
 	Obstacle
 	NoRoom
 	DeadlineNear
-	// Fallback needs edition 5.
+	// The rest need edition 5.
 	Fallback
+	Stalled
 )
 
 var hostCauses = map[wire.Cause]Cause{
@@ -44,6 +45,7 @@ var hostCauses = map[wire.Cause]Cause{
 	wire.CauseObstacle:         Obstacle,
 	wire.CauseNoRoom:           NoRoom,
 	wire.CauseFallback:         Fallback,
+	wire.CauseStalled:          Stalled,
 }
 
 // causesBefore3 stand in for those that edition 2 lacks.
@@ -85,6 +87,8 @@ func (c Cause) explain(from, to *Host) string {
 		return "the drain's deadline leaves time only for a cold move"
 	case Fallback:
 		return "the task needs another engine"
+	case Stalled:
+		return "the task would have stalled for too long"
 	default:
 		return ""
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
@@ -27,18 +28,20 @@ const (
 
 // An Event is one step of a drain.
 type Event struct {
-	Type     EventType
-	Status   Status
-	Reason   Reason
-	Cause    Cause
-	From, To HostID
-	Task     addr.Mapping
-	Move     addr.Revision
-	Revision addr.Revision // the store's, after the event
-	Detail   string
-	Group    string      // of the task, in the drain's plan
-	Cold     bool        // the move is
-	Engine   wire.Engine // of a move that has committed, if its target said
+	Type      EventType
+	Status    Status
+	Reason    Reason
+	Cause     Cause
+	From, To  HostID
+	Task      addr.Mapping
+	Move      addr.Revision
+	Revision  addr.Revision // the store's, after the event
+	Detail    string
+	Group     string        // of the task, in the drain's plan
+	Cold      bool          // the move is
+	Engine    wire.Engine   // of a move that has committed, if its target said
+	Frozen    time.Duration // by a move that has ended
+	OverLimit bool          // that was longer than its limit
 }
 
 func codeEvent(c *codec, e *Event) {
@@ -57,6 +60,10 @@ func codeEvent(c *codec, e *Event) {
 	})
 	added(c, edition3, func() { flag(c, &e.Cold) })
 	codeEngine(c, &e.Engine)
+	added(c, edition5, func() {
+		number(c, &e.Frozen)
+		flag(c, &e.OverLimit)
+	})
 }
 
 // Sequence returns the number of the latest event.
@@ -98,6 +105,7 @@ func (m *Machine) addEvent(d *Drain, h *Host, e Event) {
 		d.Lost++
 	default:
 	}
+	d.Freezes.add(e)
 	if (e.Status == Committed || e.Status == Lost) && !m.staysIn(d, e.Task) {
 		m.setTask(d, DrainTask{Step: Step{Task: e.Task.ID}})
 	}

@@ -74,7 +74,7 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	}
 	t := d.Task(mv.Task.ID).For(mv.Cold())
 	switch e.Cause {
-	case CheckpointFailed, Obstacle:
+	case CheckpointFailed, Obstacle, Stalled:
 		t.Checkpoints++
 	case TargetSlow, PrepareFailed, RestoreFailed:
 		// One such failure steers the task to other hosts. More must not bar this one, and cost no freeze.
@@ -87,7 +87,7 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	}
 	t.Detail = e.Detail
 	t.Unmovable = t.Checkpoints >= maxCheckpointFailures || len(t.FailedAt) >= maxTargetFailures
-	if e.Cause == Obstacle || (t.Cold && t.Failures() >= coldTries) {
+	if e.Cause == Obstacle || (e.Cause == Stalled && t.Checkpoints >= maxStalledTries) || (t.Cold && t.Failures() >= coldTries) {
 		t.Unmovable = true
 	}
 	m.setTask(d, t)
@@ -215,5 +215,9 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 		t.NoTarget = false
 		m.setTask(d, t)
 	}
-	return m.begin(&Move{Task: mapping, Drain: d.Key(), why: Why{Origin: d.Origin, Drain: d.ID(), Cold: op.Cold}}, to.Name, wish{})
+	mv := &Move{Task: mapping, Drain: d.Key(), why: Why{Origin: d.Origin, Drain: d.ID(), Cold: op.Cold}}
+	if m.edition >= edition5 && !op.Cold {
+		mv.MaxStall = d.StallLimit()
+	}
+	return m.begin(mv, to.Name, wish{})
 }

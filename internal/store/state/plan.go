@@ -276,6 +276,7 @@ type UpdateDrain struct {
 	AllowCold, ForbidCold bool           // the second takes the first back
 	Deadline              *time.Duration // from now; zero removes it
 	Bandwidth             *uint64
+	MaxStall              *time.Duration // zero is the default; a change has every task tried afresh
 }
 
 func (*UpdateDrain) opcode() opcode { return opUpdateDrain }
@@ -294,6 +295,7 @@ func (op *UpdateDrain) code(c *codec) {
 		optional(c, &op.Deadline)
 		optional(c, &op.Bandwidth)
 	})
+	added(c, edition5, func() { optional(c, &op.MaxStall) })
 }
 
 func optional[T integer](c *codec, v **T) {
@@ -315,7 +317,8 @@ func (op *UpdateDrain) check() error {
 		return checkBulk(len(op.Unplan))
 	}
 	return cmp.Or(checkDrainID(op.ID), op.Plan.check(), checkOver(*cmp.Or(op.Over, new(time.Duration))),
-		checkDeadline(*cmp.Or(op.Deadline, new(time.Duration))), checkBandwidth(*cmp.Or(op.Bandwidth, new(uint64))))
+		checkDeadline(*cmp.Or(op.Deadline, new(time.Duration))), checkBandwidth(*cmp.Or(op.Bandwidth, new(uint64))),
+		checkMaxStall(*cmp.Or(op.MaxStall, new(time.Duration))))
 }
 
 // overruled refuses a change that would have no effect, because an earlier drain moves the tasks.
@@ -339,7 +342,7 @@ func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool
 			return Outcome{}, false
 		}
 	}
-	if waiting != nil && (op.AllowCold || op.Deadline != nil || op.Bandwidth != nil) {
+	if waiting != nil && (op.AllowCold || op.Deadline != nil || op.Bandwidth != nil || op.MaxStall != nil) {
 		return refuse(waiting)
 	}
 	if waiting != nil {
@@ -361,6 +364,8 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	if refusal, overruled := op.overruled(m, d); overruled {
 		return refusal
 	}
+	stallLimit := d.StallLimit()
+	d.MaxStall = *cmp.Or(op.MaxStall, &d.MaxStall)
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
 	d.Bandwidth = *cmp.Or(op.Bandwidth, &d.Bandwidth)
@@ -379,7 +384,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 		m.setTask(d, DrainTask{Step: s, Planned: true})
 		changed = append(changed, s.Task)
 	}
-	if op.Resume {
+	if op.Resume || m.edition >= edition5 && d.StallLimit() != stallLimit {
 		for _, t := range slices.Collect(d.Tasks()) {
 			m.setTask(d, DrainTask{Step: t.Step, Planned: t.Planned})
 		}

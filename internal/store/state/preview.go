@@ -3,8 +3,10 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 // A Preview is what a drain would have to do if it began now. It shares nothing with the machine.
@@ -12,7 +14,8 @@ type Preview struct {
 	Tasks     []PreviewTask // in the plan's order
 	Targets   []PreviewHost // all that the drain could move a task to
 	AllowCold bool
-	Gateways  []HostID // those of its hosts, which others must stand in for
+	MaxStall  time.Duration // as Drain.StallLimit
+	Gateways  []HostID      // those of its hosts, which others must stand in for
 }
 
 // A PreviewTask is a task on one of the drain's hosts, or on its way to one.
@@ -49,7 +52,10 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 	if d == nil {
 		return nil, refusal
 	}
-	p, listed := &Preview{AllowCold: d.AllowsCold()}, make(map[addr.ID]bool)
+	p, listed := &Preview{AllowCold: d.AllowsCold(), MaxStall: d.StallLimit()}, make(map[addr.ID]bool)
+	if m.edition < edition5 {
+		p.MaxStall = wire.NoMaxStall
+	}
 	for _, h := range m.hosts {
 		if h.active() && !d.has(h) && !d.rulesOut(h) {
 			p.Targets = append(p.Targets, h.preview())

@@ -118,7 +118,7 @@ func randomDrainOp(intN func(int) int, drain *Drain, task addr.ID, host, rack st
 	}
 	switch intN(10) {
 	case 0:
-		return &StartDrain{Selection: Selection{Rack: rack}, Plan: plan, Mode: DrainMode(intN(3)), Reason: one("", "x")}
+		return &StartDrain{Selection: Selection{Rack: rack}, Plan: plan, Mode: DrainMode(intN(3)), Reason: one("", "x"), MaxStall: time.Duration(task % 2)}
 	case 1:
 		return &StartDrain{Selection: Selection{Rack: rack}}
 	case 2, 3:

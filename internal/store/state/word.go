@@ -45,9 +45,12 @@ func (m *Machine) NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveRepo
 	engine := wire.Engine{Name: mv.Engine.Name, NotStandby: Printable(mv.Engine.NotStandby)}
 	if m.edition < edition5 {
 		engine = wire.Engine{}
-		if cause == Fallback {
+		if cause >= Fallback {
 			cause = CheckpointFailed
 		}
+	}
+	if mv.Frozen == wire.PerhapsFrozen {
+		mv.Frozen = 0
 	}
 	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,

@@ -65,6 +65,8 @@ func (m *move) carry(ctx context.Context) error {
 		return err
 	case refusal != nil && refusal.Cause == client.HasObstacle:
 		m.giveUp(refusal.Detail)
+	case refusal != nil && refusal.Cause == client.Stalled && len(m.Status.FailedNodes) > 0: // Each try stalls the pod again.
+		m.giveUp(refusal.Detail)
 	default: // that phase begins by asking where the task is
 		m.tryElsewhere(err.Error())
 	}
@@ -92,7 +94,8 @@ func (m *move) dateRequest(ctx context.Context) (err error) {
 
 // request moves the task, or repeats how that ended. Under this id the move happens once, and the twin takes no other.
 func (m *move) request(ctx context.Context) error {
-	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: m.requestID(), ID: m.id, To: m.Status.To.Node})
+	moved, err := m.store.Move(ctx, client.MoveRequest{RequestID: m.requestID(), ID: m.id, To: m.Status.To.Node, MaxStall: m.Status.MaxStall.Duration})
+	m.Status.Frozen.Duration = max(m.Status.Frozen.Duration, moved.Frozen.Round(100*time.Microsecond))
 	return err
 }
 

@@ -185,6 +185,7 @@ func (m *move) begin(ctx context.Context) (err error) {
 		return err
 	}
 	m.Status = api.Status{Address: m.from.Status.PodIP, From: placeOf(m.from), KeepsName: keepsName(m.from), Tries: tries}
+	m.Status.MaxStall.Duration, _ = m.maxStall(m.from) // A bad annotation is an obstacle.
 	if m.Status.KeepsName {
 		m.Status.Hold.Name = m.Name
 	}

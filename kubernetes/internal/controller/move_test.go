@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
@@ -147,4 +148,24 @@ func TestATwinShunsTheNodesThatHaveFailedItsMove(t *testing.T) {
 			w.Errorf("after %d moves, its next twin would have %+v", w.moves, affinity)
 		}
 	})
+}
+
+func TestAPodMoveHasItsLimitAndItsFreeze(t *testing.T) {
+	for annotation, want := range map[string]time.Duration{"": time.Second, "100ms": 100 * time.Millisecond, "none": client.NoMaxStall, "100": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, "ReplicaSet")
+			w.controller.MaxStall = time.Second
+			if p := w.pods()[0]; annotation != "" {
+				p.Annotations = map[string]string{api.MaxStallKey: annotation}
+				w.must(w.Update(w.Context(), &p))
+			}
+			w.start()
+			w.run(30, nil)
+			s := w.move().Status
+			refused := s.Phase == api.Failed && strings.Contains(s.Message, api.MaxStallKey)
+			if w.maxStall != want || refused != (want == 0) || !refused && s.Frozen.Duration != 40*time.Millisecond {
+				t.Errorf("with %q the store was given %v, and the move is %+v", annotation, w.maxStall, s)
+			}
+		})
+	}
 }

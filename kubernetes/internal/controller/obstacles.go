@@ -5,18 +5,25 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/kubernetes/api"
 )
 
 // obstacle says why a pod cannot move, as far as can be told before it has a twin.
 func (c *Controller) obstacle(ctx context.Context, p *corev1.Pod) (string, error) {
 	if why := obstacleInSpec(p); why != "" {
 		return why, nil
+	}
+	maxStall, err := c.maxStall(p)
+	if err != nil {
+		return fmt.Sprintf("its annotation %s is wrong: %v", api.MaxStallKey, err), nil
 	}
 	for _, v := range p.Spec.Volumes {
 		if why, err := c.obstacleInVolume(ctx, p, v); why != "" || err != nil {
@@ -36,10 +43,18 @@ func (c *Controller) obstacle(ctx context.Context, p *corev1.Pod) (string, error
 	case task.Host != p.Spec.NodeName:
 		return fmt.Sprintf("its task is on the host %q; give each agent its node's name", task.Host), nil
 	}
-	if why := c.obstacleOnNode(ctx, task); why != "" {
+	if why := c.obstacleOnNode(ctx, task, maxStall); why != "" {
 		return why, nil
 	}
 	return "", c.tag(ctx, task, p)
+}
+
+// maxStall returns the longest that a move may freeze a pod, or zero for Perch's default.
+func (c *Controller) maxStall(p *corev1.Pod) (time.Duration, error) {
+	if text, set := p.Annotations[api.MaxStallKey]; set {
+		return wire.ParseMaxStall(text)
+	}
+	return c.MaxStall, nil
 }
 
 func obstacleInSpec(p *corev1.Pod) string {
@@ -103,9 +118,9 @@ func (c *Controller) obstacleInVolume(ctx context.Context, p *corev1.Pod, v core
 
 // obstacleOnNode asks the agents, by a dry run of a drain that covers only this task. That is refused beside a real
 // drain, and then the move itself finds the obstacle, still before the freeze.
-func (c *Controller) obstacleOnNode(ctx context.Context, task client.Task) string {
+func (c *Controller) obstacleOnNode(ctx context.Context, task client.Task, maxStall time.Duration) string {
 	forecast, _ := c.store.CheckDrain(ctx, client.DrainRequest{
-		Hosts: []string{task.Host}, Mode: client.MovePlanned, Plan: client.Plan{Steps: []client.Step{{ID: task.ID}}},
+		Hosts: []string{task.Host}, Mode: client.MovePlanned, Plan: client.Plan{Steps: []client.Step{{ID: task.ID}}}, MaxStall: maxStall,
 	})
 	for _, f := range forecast.Tasks {
 		if f.ID == task.ID && f.Method != client.MovesLive {

@@ -52,6 +52,7 @@ type world struct {
 	requests map[string]error
 	aborts   int // how many moves will
 	moves    int
+	maxStall time.Duration // of the last request
 	// copying is called in each move, which then takes a second unless it is cancelled.
 	copying   func()
 	open      atomic.Pointer[client.OpenMove]
@@ -195,7 +196,8 @@ func (w *world) DeleteTasks(context.Context, client.DeleteRequest) (int, error) 
 }
 
 func (w *world) Move(_ context.Context, r client.MoveRequest) (client.Moved, error) {
-	return client.Moved{}, w.write(func() error {
+	w.maxStall = r.MaxStall
+	return client.Moved{Frozen: 40 * time.Millisecond}, w.write(func() error {
 		if err, repeated := w.requests[r.RequestID]; repeated {
 			return err
 		} else if w.task.State != client.TaskRunning {

@@ -19,6 +19,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/util/validation"
 
+	"perch.example/perch/internal/wire"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -33,6 +34,8 @@ type Settings struct {
 	Parallel int
 	// ScheduleTimeout is how long a twin may wait for a node, and StartTimeout until it is ready.
 	ScheduleTimeout, StartTimeout time.Duration
+	// MaxStall is the longest that a move may freeze a pod which has no such annotation. Zero is Perch's default.
+	MaxStall time.Duration
 	// Outside has the prefixes that pods reach through gateways.
 	Outside []netip.Prefix
 }
@@ -52,6 +55,7 @@ func (s *Settings) parsers() map[string]func(string) error {
 		"parallel":         into(&s.Parallel, parseCount),
 		"schedule-timeout": into(&s.ScheduleTimeout, parseTimeout),
 		"start-timeout":    into(&s.StartTimeout, parseTimeout),
+		"max-stall":        into(&s.MaxStall, wire.ParseMaxStall),
 		outsideKey:         into(&s.Outside, parsePrefixes),
 	}
 }

@@ -22,7 +22,7 @@ func (n node) Report(s metrics.Sink) {
 	}, st.Drops)
 	s.Gauge("host_tasks", "Tasks on the host, with those that are coming or going.", float64(st.Tasks))
 	s.Gauge("host_open_moves", "Open moves from and to the host.", float64(st.OpenMoves))
-	s.Histogram("host_freeze", "Time from freezing a task to releasing or thawing it, on the source.", st.FreezeTimes)
+	s.Histogram("host_freeze", "Time from freezing a task to releasing it or to its running again, on the source.", st.FreezeTimes)
 	s.Gauge("host_held_bytes", "Memory taken by moving tasks' packets.", float64(st.HeldBytes))
 	s.Counters("host_task_packets", "Packets from the host's tasks, by their first hop.", "path",
 		map[string]uint64{"direct": st.DataPackets - st.ViaRouter, "router": st.ViaRouter})

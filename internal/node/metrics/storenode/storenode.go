@@ -38,6 +38,8 @@ func (n node) Report(s metrics.Sink) {
 	s.Gauge("store_revision", "The revision that the replica has applied.", float64(st.Revision))
 	s.Histogram("store_commit", "Time from proposing a log entry to applying it, on the leader.", st.Driver.CommitTimes)
 	s.Histogram("store_move", "Time from a move's begin to its commit, on the leader.", st.Driver.MoveTimes)
+	s.Histogram("store_freeze", "Time for which live moves froze their tasks, aborted ones too, on the leader.", st.Driver.FreezeTimes)
+	s.Counter("store_long_freezes", "Live moves that froze a task for longer than their greatest stall, or else 2 s, while this replica led.", st.Driver.LongFreezes)
 	s.Counters("store_moves", "Moves that ended while this replica led.", "outcome",
 		map[string]uint64{"committed": st.Driver.Committed, "aborted": st.Driver.Aborted, "lost": st.Driver.Lost})
 	limited := make(map[string]float64)

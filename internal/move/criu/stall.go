@@ -1,0 +1,115 @@
+package criu
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"perch.example/perch/internal/move/part/precopy"
+	"perch.example/perch/mover"
+)
+
+// This file forecasts a live move's freeze. It counts what the task has, and times nothing, so a host that is briefly busy
+// refuses no move. journal/stall-forecast.md has the measurements behind the prices.
+
+// prices are what each thing adds to a freeze, with one engine.
+type prices struct {
+	fixed, process, thread, descriptor time.Duration
+	// These are for a GiB that is tracked, hashed, or copied in the freeze.
+	tracked, hashed, copied time.Duration
+}
+
+var enginePrices = map[mover.EngineName]prices{
+	mover.Standby: {
+		fixed: 10 * time.Millisecond, process: 2 * time.Millisecond, thread: 50 * time.Microsecond, descriptor: 30 * time.Microsecond,
+		tracked: 5 * time.Millisecond, hashed: 100 * time.Millisecond, copied: 3 * time.Second,
+	},
+	mover.CRIU: {
+		fixed: 60 * time.Millisecond, process: 15 * time.Millisecond, thread: time.Millisecond, descriptor: 40 * time.Microsecond,
+		tracked: 5 * time.Millisecond, hashed: 100 * time.Millisecond, copied: 3 * time.Second,
+	},
+}
+
+// A bulk is what some trees have that takes time in a freeze.
+type bulk struct {
+	processes, threads, descriptors int
+	// These are bytes of memory. Unnamed is shared memory and deleted files, of which hashed is a part.
+	private, tracked, unnamed, hashed uint64
+	untracked                         error // why some private memory is not tracked
+}
+
+// forecastStall takes the bytes of the trees' shared memory and deleted files.
+func forecastStall(engine mover.EngineName, trees []Tree, unnamed uint64) (mover.Stall, error) {
+	b := bulk{unnamed: unnamed}
+	for _, tree := range trees {
+		if err := b.add(tree); err != nil {
+			return mover.Stall{}, fmt.Errorf("forecast its stall: %w", err)
+		}
+	}
+	return b.stall(engine), nil
+}
+
+func (b *bulk) add(tree Tree) error {
+	if err := tree.eachProcess(func(_ int, s status) error {
+		b.processes++
+		b.threads += s.threads
+		b.private += s.resident
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := eachDescriptor(tree, func(descriptor) error {
+		b.descriptors++
+		return nil
+	}); err != nil {
+		return err
+	}
+	processes, err := parentsFirst(tree)
+	if err != nil {
+		return err
+	}
+	outlook, err := precopy.Foresee(processes, memoryOptions(tree))
+	b.tracked += outlook.Tracked
+	b.hashed += outlook.Hashed
+	b.untracked = cmp.Or(b.untracked, outlook.Untracked)
+	return err
+}
+
+// stall adds up the parts, and names the largest.
+func (b *bulk) stall(engine mover.EngineName) mover.Stall {
+	p := enginePrices[engine]
+	forBytes := func(bytes uint64, gibibyte time.Duration) time.Duration {
+		return time.Duration(float64(gibibyte) * float64(bytes) / (1 << 30))
+	}
+	hashed := min(b.hashed, b.unnamed) // An object's holes are not read.
+	private, unnamed := b.private-min(b.private, b.tracked), b.unnamed-hashed
+	whyPrivate := "it is in processes that are small, or too many"
+	if b.untracked != nil {
+		whyPrivate = b.untracked.Error()
+	}
+	parts := []mover.Stall{
+		{Time: p.fixed, Cause: fmt.Sprintf("what the engine %s takes for any task", engine)},
+		{Time: time.Duration(b.processes) * p.process, Cause: fmt.Sprintf("it has %d processes", b.processes), Remedy: "run fewer"},
+		{Time: time.Duration(b.threads) * p.thread, Cause: fmt.Sprintf("it has %d threads", b.threads), Remedy: "run fewer"},
+		{Time: time.Duration(b.descriptors) * p.descriptor, Cause: fmt.Sprintf("it has %d connections and open files", b.descriptors), Remedy: "move it when it has fewer"},
+		{Time: forBytes(b.tracked, p.tracked), Cause: "the freeze scans the page tables of " + humanize.IBytes(b.tracked)},
+		{Time: forBytes(hashed, p.hashed), Cause: fmt.Sprintf("the freeze hashes %s of shared memory", humanize.IBytes(hashed))},
+		{
+			Time: forBytes(private, p.copied), Remedy: "change that",
+			Cause: fmt.Sprintf("the freeze copies %s of memory: %s", humanize.IBytes(private), whyPrivate),
+		},
+		{
+			Time: forBytes(unnamed, p.copied), Remedy: "keep that in private memory or in named files",
+			Cause: fmt.Sprintf("the freeze copies %s of shared memory and deleted files", humanize.IBytes(unnamed)),
+		},
+	}
+	stall := slices.MaxFunc(parts, func(a, b mover.Stall) int { return cmp.Compare(a.Time, b.Time) })
+	stall.Time = 0
+	for _, part := range parts {
+		stall.Time += part.Time
+	}
+	return stall
+}

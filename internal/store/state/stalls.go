@@ -1,0 +1,61 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// maxStalledTries is how often a drain lets a task reach its greatest stall. The second allows for a moment's bad luck.
+const maxStalledTries = 2
+
+func checkMaxStall(limit time.Duration) error {
+	if limit < 0 || limit > wire.NoMaxStall {
+		return fmt.Errorf("a greatest stall can be at most %v", wire.NoMaxStall)
+	}
+	return nil
+}
+
+// StallLimit returns the limit that the drain asks of its live moves, or zero for the default. A drain that allows cold
+// moves has no default, or it would take a task's memory to spare it a stall.
+func (d *Drain) StallLimit() time.Duration {
+	if d.MaxStall == 0 && d.AllowsCold() {
+		return wire.NoMaxStall
+	}
+	return d.MaxStall
+}
+
+// overLimit reports whether a live move has frozen its task for longer than its caller's limit, or else the default.
+// Only the source knows a task's own limit, and aborts the move at that.
+func (mv *Move) overLimit(e ending) bool {
+	limit := mv.MaxStall
+	if limit == wire.NoMaxStall {
+		limit = 0 // Such a stall was allowed, but is still worth naming.
+	}
+	return !mv.Cold() && (e.Cause == Stalled || e.Frozen > cmp.Or(limit, wire.DefaultMaxStall))
+}
+
+// Freezes sums up those of a drain's live moves, aborted ones too.
+type Freezes struct {
+	Longest   time.Duration
+	Task      addr.ID // that had the longest
+	OverLimit uint32
+}
+
+func (f *Freezes) code(c *codec) {
+	number(c, &f.Longest)
+	number(c, &f.Task)
+	number(c, &f.OverLimit)
+}
+
+func (f *Freezes) add(e Event) {
+	if !e.Cold && e.Frozen > f.Longest {
+		f.Longest, f.Task = e.Frozen, e.Task.ID
+	}
+	if e.OverLimit {
+		f.OverLimit++
+	}
+}
