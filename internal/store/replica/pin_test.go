@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/store/replica/roster"
@@ -147,6 +149,84 @@ func TestABrokenPinIsNeverUsed(t *testing.T) {
 			w.settle()
 		})
 	}
+}
+
+// goOnWithout has the second replica and the third commit, and then leaves the first with an old disk of the second's.
+func (w *world) goOnWithout(first, second, third *node) {
+	old := second.data.Clone()
+	first.cut, w.drop = true, nil
+	start(third)
+	w.commit()
+	powerOff(second, third)
+	first.cut, second.data = false, old
+	start(second)
+}
+
+func TestAPinIsUsedOnlyByAllOfItsMembers(t *testing.T) {
+	w, _, members, absent := pinnedWorld(t, 3)
+	old := members[0].data.Clone()
+	w.commit()
+	powerOff(w.nodes...)
+	members[0].data = old
+	start(members[0], absent[0])
+	w.wantNoCommit()
+}
+
+func TestAProposedPinIsNeverUsed(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	w.addRouters(1)
+	crash(followers[1])
+	w.drop = func(_, _ *node, m message) bool { return isRaft(m, pb.MsgApp) }
+	w.await("a proposal", func() bool { return leader.lastPin().Phase == roster.Proposed })
+	w.goOnWithout(leader, followers[0], followers[1])
+	w.wantNoCommit()
+}
+
+func TestAnswersFromBeforeABreakFoundNoEra(t *testing.T) {
+	w, routers, members, absent := pinnedWorld(t, 3)
+	deaf, nonce := members[0], members[0].nonce()
+	var repeat func()
+	repeat = func() {
+		for _, r := range routers {
+			r.cut[deaf] = true
+			deaf.do(0, func() { deaf.HearPinAnswer(w.now, r.address, PinAnswer{Process: r.process, Nonce: nonce}) })
+		}
+		w.after(beat, repeat)
+	}
+	repeat()
+	w.goOnWithout(deaf, members[1], absent[0])
+	w.wantNoCommit()
+}
+
+// An era that all three found gives its pin to the one outside it too.
+func TestAReplicaOutsideAPinLeadsNobody(t *testing.T) {
+	w, routers, members, absent := pinnedWorld(t, 3)
+	era := members[0].base.Era
+	powerOff(w.nodes...)
+	for _, r := range routers {
+		r.restart()
+	}
+	w.drop = func(_, _ *node, m message) bool { return isRaft(m) }
+	start(w.nodes...)
+	w.await("an era", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.base.Era == era || n.Core.node == nil })
+	})
+	crash(members[0])
+	w.drop = nil
+	w.wantNoCommit()
+	absent[0].wantWaiting("pinned")
+}
+
+func TestASnapshotKeepsThePin(t *testing.T) {
+	w, _, members, _ := pinnedWorld(t, 3)
+	for _, n := range members {
+		n.cfg.SnapshotBytes = 1
+		w.await("a snapshot", func() bool { return n.counters.Snapshots > 0 })
+	}
+	w.commit()
+	powerOff(members...)
+	start(members...)
+	w.wantCommitWithin(2 * time.Second)
 }
 
 func TestAPinWithNoWitnessLeftWaitsForAMemberOrAVouch(t *testing.T) {
