@@ -86,9 +86,9 @@ So the notes no longer count, which should let a drain for a small update use st
 
 Under `runc` and containerd, redis, memcached, the JVM, Node 20 and the SQLite server needed only the container's credentials and streams, the JVM's lock on its mapped counters, and V8's protection key. That Node has no ring.
 
-## Still refused, and so left to CRIU
+## Sockets without ports, FIFOs and files without names
 
-`mlock`, named areas, shared anonymous memory, memfds and deleted files, inotify, io_uring, UDP and named Unix sockets, `O_DIRECT`, the subreaper flag, barriers to speculation, children, and a vDSO with other code. Named areas could not be tested, since this kernel lacks them.
+[standby-descriptors.md](standby-descriptors.md) has those. [docs/engines.md](../docs/engines.md) lists what is still left to CRIU.
 
 ## Still wrong
 

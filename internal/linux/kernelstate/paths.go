@@ -81,6 +81,14 @@ func (p resolvedPath) named(w *walker) []byte {
 	return p.name
 }
 
+// marked returns the name of a file that need not have one any more.
+func (p resolvedPath) marked() []byte {
+	if !p.nameless || p.name == nil {
+		return p.name
+	}
+	return append(slices.Clip(p.name), " (deleted)"...)
+}
+
 // pathAt derives the name of a struct path.
 func pathAt(member string) derivation {
 	return func(s scope) link {

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // listDescriptors reads the table of descriptors into the snapshot's files.
@@ -115,13 +117,30 @@ func (p *plan) describeFiles(w *walker, files []*File, take func(*File, entry)) 
 		p.prefetchFiles(w, addresses[:len(batch)])
 		for _, f := range batch {
 			l := p.descriptor
-			if f.isGiven {
+			if f.isGiven || p.reopensGiven(w, f) {
 				l = p.given
 			}
 			w.descriptor = f
 			take(f, w.describe(Key{Class: Descriptor, Number: uint64(f.FD)}, l, f.Address))
 		}
 	}
+}
+
+// reopensGiven reports whether a file is another opening of a pipe that the process was given.
+func (p *plan) reopensGiven(w *walker, f *File) bool {
+	inode := w.value(f.Address, p.file.inode)
+	if w.value(inode, p.file.mode)&unix.S_IFMT != unix.S_IFIFO {
+		return false
+	}
+	for _, given := range w.out.files {
+		if given.FD > unix.Stderr {
+			break
+		}
+		if given.isGiven && w.value(given.Address, p.file.inode) == inode {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *File) sameDescriptor(other File) bool {

@@ -139,7 +139,7 @@ func tables() []*table {
 		&processTable, &parentTable, &taskTable, &threadTable, &nsproxyTable, &mempolicyTable,
 		&credTable, &ownerCredTable, &keyringTable, &userNamespaceTable, &landlockTable, &selinuxTable, &apparmorTaskTable, &seccompTable,
 		&mmTable, &areaTable, &mappedFileTable, &signalTable, &sighandTable, &sigpendingTable, &hrtimerTable, &posixTimerTable,
-		&fsTable, &filesTable, &descriptorTable, &givenTable, &inodeTable, &ownerTable, &lockTable,
+		&fsTable, &filesTable, &descriptorTable, &givenTable, &inodeTable, &namelessTable, &ownerTable, &lockTable,
 		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable,
 		&socketTable, &sockTable, &reuseportTable, &inetTable, &ipv6Table, &connectionTable, &tcpTable, &tcp6Table,
 		&connectedTable, &connected6Table, &endedTable, &ended6Table,

@@ -1,6 +1,7 @@
 package kernelstate
 
 import (
+	"bytes"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -52,6 +53,17 @@ var inodeTable = table{
 	rules: []rule{
 		exceptBits("i_mode", always(0o7777), "Only the type says anything about the descriptor."),
 		compared("i_rdev", "It says which device this is."),
+	},
+}
+
+// namelessTable is for a memfd or a deleted file, which the maker of a copy must make too.
+var namelessTable = table{
+	name: "nameless inode", structure: "inode", rest: "They are the file system's own.",
+	rules: []rule{
+		derived("identity", "", "It shows which open files have one inode.", ownIdentity),
+		compared("i_mode i_uid i_gid", "No carrier of files takes them."),
+		live("i_size", "Writing changes it."),
+		carried("i_mapping", "It has the contents. The file's times and seals go with those."),
 	},
 }
 
@@ -108,12 +120,13 @@ func opener(s scope) link {
 func isSocket(mode uint64) bool { return mode&unix.S_IFMT == unix.S_IFSOCK }
 
 // A fileTyper tells what kind of file a struct file is.
-type fileTyper struct{ inode, mode, device, superblock, magic place }
+type fileTyper struct{ inode, mode, device, superblock, magic, links place }
 
 func newFileTyper(file scope) fileTyper {
 	inode := file.of("inode")
 	return fileTyper{
 		file.member("f_inode"), inode.member("i_mode"), inode.member("i_rdev"), inode.member("i_sb"), file.of("super_block").member("s_magic"),
+		inode.member("i_nlink"),
 	}
 }
 
@@ -123,13 +136,26 @@ func (t fileTyper) of(w *walker, file object) (format, magic uint64) {
 	return w.value(inode, t.mode) & unix.S_IFMT, w.value(w.value(inode, t.superblock), t.magic)
 }
 
+// isNameless reports whether a regular file has no name left, or never had one.
+func (t fileTyper) isNameless(w *walker, file object) bool {
+	format, magic := t.of(w, file)
+	return format == unix.S_IFREG && storesFiles(magic) && w.value(t.inode.in(file.raw), t.links) == 0
+}
+
 func descriptorPath(s scope) link {
 	at, typer, paths := s.member("f_path"), newFileTyper(s), newPathReader(s)
 	return link{text: func(w *walker, o object) []byte {
 		if _, magic := typer.of(w, o); magic == unix.SOCKFS_MAGIC || magic == unix.PIPEFS_MAGIC || magic == unix.ANON_INODE_FS_MAGIC {
 			return nil
 		}
-		return paths.resolve(w, at.bytes(o.raw)).named(w)
+		path := paths.resolve(w, at.bytes(o.raw))
+		if !typer.isNameless(w, o) {
+			return path.named(w)
+		}
+		if number := bytes.LastIndex(path.name, []byte("/#")); number >= 0 { // O_TMPFILE names a file after its inode.
+			path.name = path.name[:number+len("/#")]
+		}
+		return path.marked()
 	}}
 }
 
@@ -137,6 +163,7 @@ func descriptorObject(s scope) link {
 	const writable, memoryDevices, minorBits = 2, 1, 20
 	private, path, mode, flags := s.member("private_data"), s.member("f_path"), s.member("f_mode"), s.member("f_flags")
 	typer, paths, socket, pipe := newFileTyper(s), newPathReader(s), s.layout("socket"), s.layout("pipe_inode_info")
+	nameless := s.layout(namelessTable.name)
 	anonymous := map[string]*layout{
 		"[eventfd]": s.layout("eventfd_ctx"), "[eventpoll]": s.layout("eventpoll"),
 		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"),
@@ -159,6 +186,8 @@ func descriptorObject(s scope) link {
 			w.child(anonymous[name], address)
 		case format == unix.S_IFCHR && address == 0 && w.value(typer.inode.in(o.raw), typer.device)>>minorBits == memoryDevices:
 			// /dev/null and its like keep nothing.
+		case typer.isNameless(w, o):
+			w.child(nameless, typer.inode.in(o.raw))
 		case (format == unix.S_IFREG || format == unix.S_IFDIR) && (storesFiles(magic) || showsKernel(magic) && mode.in(o.raw)&writable == 0):
 			// The file system keeps only what it can work out again from the name and the offset.
 		default:

@@ -44,6 +44,7 @@ func inheritedRules(tcp string) []rule {
 	return []rule{
 		ignored(tcp+inetPath+"sk.sk_max_ack_backlog", "It is the listener's, and a connection has no use for it."),
 		ignored(within(tcp+"inet_conn.icsk_accept_queue.", "rskq_defer_accept fastopenq"), "They are the listener's, and a connection has no use for them."),
+		ignored(tcp+"fastopen_connect", "It only shapes a handshake, which is over."),
 		exceptBits(tcp+inetPath+"tos", always(3), congestionBits),
 		ignored(within(tcp+inetPath, "mc_index mc_ttl"), "TCP keeps the device and the TTL of a received packet there."),
 	}

@@ -7,8 +7,7 @@ var unixTable = table{
 		identity("peer", "It shows which socket is the other end."),
 		derived("name", "addr", "It is what getsockname returns.", unixName(false)),
 		derived("peer_name", "", "It is what getpeername returns, and all that is known of a peer in another process.", unixName(true)),
-		presence("path.dentry", "It says that the name is in the file system."),
-		ignored("path.mnt", "It goes with path.dentry."),
+		derived("path", "path", "It is the socket's file, which may have been renamed or removed since the bind.", socketPath),
 		usually("sk.sk_scm_rights", 1, "Before Linux 6.16 a Unix socket could not refuse descriptors."),
 		live("inq_len", "It counts the queued bytes."),
 		refused("scm_stat.nr_fds", "descriptors are on their way through it"),
@@ -35,4 +34,9 @@ func unixName(ofPeer bool) derivation {
 			return w.read(name.address(at)+familySize, int(max(w.value(at, length), familySize)-familySize))
 		}}
 	}
+}
+
+func socketPath(s scope) link {
+	at, paths := s.member("path"), newPathReader(s)
+	return link{text: func(w *walker, o object) []byte { return paths.resolve(w, at.bytes(o.raw)).marked() }}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -136,7 +137,7 @@ func isPlain(fd int) bool {
 	}
 	own, _ := unix.Getsockname(fd)
 	peer, _ := unix.Getpeername(fd)
-	if loops(addressOf(own).Addr(), addressOf(peer).Addr()) {
+	if loops(sockets.AddressOf(own).Addr(), sockets.AddressOf(peer).Addr()) {
 		return false
 	}
 	for _, o := range [][2]int{{unix.SO_PROTOCOL, unix.IPPROTO_TCP}, {unix.SO_BINDTOIFINDEX, 0}, {unix.SO_PEEK_OFF, -1}} {
@@ -149,7 +150,7 @@ func isPlain(fd int) bool {
 			return false
 		}
 	}
-	attached, unasked := socketMemory(fd, unix.SK_MEMINFO_OPTMEM) // such as a filter
+	attached, unasked := sockets.Memory(fd, unix.SK_MEMINFO_OPTMEM) // such as a filter
 	events, err := poll(fd, unix.POLLRDHUP|unix.POLLPRI)
 	return attached == 0 && events == 0 && unasked == nil && err == nil
 }

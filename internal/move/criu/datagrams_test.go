@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
+	"perch.example/perch/internal/move/part/datagrams"
 )
 
 // shared returns a process that has a descriptor too, until the test ends.
@@ -58,15 +61,15 @@ func receiver(t *testing.T) (fd, pid int) {
 func TestAQueueIsCopiedWholeOrRefused(t *testing.T) {
 	for size, want := range map[int]int{8: mostDatagrams, 32 << 10: 256} {
 		fd, pid := receiver(t)
-		own := addressOf(must(unix.Getsockname(fd)))
-		d := datagram{From: own, To: own, Data: make([]byte, size)}
+		own := sockets.AddressOf(must(unix.Getsockname(fd)))
+		d := datagrams.Datagram{From: own, To: own, Data: make([]byte, size)}
 		for range want {
-			must(0, d.deliver(fd))
+			must(0, d.Deliver(fd))
 		}
 		if got := len(must(inspect(t.Context(), Tree{Root: pid}, "")).Queues[0].Datagrams); got != want {
 			t.Errorf("copied %d datagrams of %d bytes, want %d", got, size, want)
 		}
-		must(0, d.deliver(fd))
+		must(0, d.Deliver(fd))
 		refuses(t, pid, "", "beyond")
 	}
 }

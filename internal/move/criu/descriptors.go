@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -333,7 +333,7 @@ func checkNoPackets(fd, kind int) error {
 	if err != nil || kind == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP {
 		return os.NewSyscallError("getsockopt", err)
 	}
-	unread, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
+	unread, err := sockets.Memory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
 	if unread > 0 {
 		return errors.New("a raw or ICMP socket has unread packets, which cannot be carried")
 	}
@@ -389,33 +389,8 @@ func speaksTCP(fd int) (bool, error) {
 func loopbackPorts(fd int) []uint16 {
 	own, _ := unix.Getsockname(fd)
 	peer, _ := unix.Getpeername(fd) // which fails unless it is connected
-	if own, peer := addressOf(own), addressOf(peer); loops(own.Addr(), peer.Addr()) {
+	if own, peer := sockets.AddressOf(own), sockets.AddressOf(peer); loops(own.Addr(), peer.Addr()) {
 		return []uint16{own.Port(), peer.Port()}
 	}
 	return nil
-}
-
-func addressOf(a unix.Sockaddr) netip.AddrPort {
-	switch a := a.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
-	case *unix.SockaddrInet6:
-		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr), uint16(a.Port))
-	}
-	return netip.AddrPort{}
-}
-
-func familyOf(a netip.Addr) int {
-	if a.Is4() {
-		return unix.AF_INET
-	}
-	return unix.AF_INET6
-}
-
-// sockaddrOf is for a raw socket, which has no port.
-func sockaddrOf(a netip.Addr) unix.Sockaddr {
-	if a.Is4() {
-		return &unix.SockaddrInet4{Addr: a.As4()}
-	}
-	return &unix.SockaddrInet6{Addr: a.As16()}
 }

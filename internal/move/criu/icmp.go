@@ -12,6 +12,9 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
+	"perch.example/perch/internal/move/part/datagrams"
 )
 
 // A connected UDP socket keeps the last ICMP error until its next call. No option sets that, so the target sends such a message again.
@@ -37,7 +40,7 @@ func readICMPError(s subject) (errno unix.Errno, err error) {
 		} else if events, err := poll(fd, 0); err != nil || events&unix.POLLERR == 0 {
 			return err
 		}
-		queued, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC) // as with IP_RECVERR
+		queued, err := sockets.Memory(fd, unix.SK_MEMINFO_RMEM_ALLOC) // as with IP_RECVERR
 		if err != nil {
 			return err
 		} else if errno, err = s.file().Unreported(); err != nil {
@@ -53,10 +56,10 @@ func readICMPError(s subject) (errno unix.Errno, err error) {
 }
 
 func endsOf(fd int) (own, peer netip.AddrPort, err error) {
-	err = untranslated(fd, func() error {
+	err = sockets.Untranslated(fd, func() error {
 		here, err := unix.Getsockname(fd)
 		there, unconnected := unix.Getpeername(fd)
-		own, peer = unmapped(addressOf(here)), unmapped(addressOf(there))
+		own, peer = sockets.Unmapped(sockets.AddressOf(here)), sockets.Unmapped(sockets.AddressOf(there))
 		return cmp.Or(err, unconnected)
 	})
 	return own, peer, err
@@ -70,7 +73,7 @@ func drawICMPError(s subject, errno unix.Errno) error {
 		} else if err := besideSocket(fd, func() error { return sendICMPError(own, peer, errno) }); err != nil {
 			return err
 		}
-		return awaitDelivery(peer, func() (bool, error) {
+		return datagrams.AwaitDelivery(peer, func() (bool, error) {
 			events, err := poll(fd, 0)
 			return events&unix.POLLERR != 0, err
 		})
@@ -81,13 +84,13 @@ func drawICMPError(s subject, errno unix.Errno) error {
 func sendICMPError(own, peer netip.AddrPort, errno unix.Errno) error {
 	kind := icmpKinds[peer.Addr().BitLen()][errno]
 	message := icmp.Message{Type: ipv6.ICMPType(kind[0]), Code: kind[1]}
-	header := []byte{0x60, 0, 0, 0, 0, udpHeader, unix.IPPROTO_UDP, 1}
+	header := []byte{0x60, 0, 0, 0, 0, datagrams.HeaderSize, unix.IPPROTO_UDP, 1}
 	if peer.Addr().Is4() {
-		message.Type, header = ipv4.ICMPType(kind[0]), []byte{0x45, 0, 0, ipv4.HeaderLen + udpHeader, 0, 0, 0, 0, 1, unix.IPPROTO_UDP, 0, 0}
+		message.Type, header = ipv4.ICMPType(kind[0]), []byte{0x45, 0, 0, ipv4.HeaderLen + datagrams.HeaderSize, 0, 0, 0, 0, 1, unix.IPPROTO_UDP, 0, 0}
 	}
 	largestMTU := []byte{0, 0, 0xff, 0xff} // so that the path's stays as it is
 	body := slices.Concat(largestMTU, header, own.Addr().AsSlice(), peer.Addr().AsSlice())
-	for _, field := range []uint16{own.Port(), peer.Port(), udpHeader, 0} {
+	for _, field := range []uint16{own.Port(), peer.Port(), datagrams.HeaderSize, 0} {
 		body = binary.BigEndian.AppendUint16(body, field)
 	}
 	message.Body = &icmp.RawBody{Data: body}
@@ -95,9 +98,9 @@ func sendICMPError(own, peer netip.AddrPort, errno unix.Errno) error {
 	if err != nil {
 		return err
 	}
-	fd, err := unix.Socket(familyOf(own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, message.Type.Protocol())
+	fd, err := unix.Socket(sockets.FamilyOf(own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, message.Type.Protocol())
 	if err != nil {
 		return os.NewSyscallError("socket", err)
 	}
-	return errors.Join(os.NewSyscallError("sendto", unix.Sendto(fd, packet, 0, sockaddrOf(own.Addr()))), unix.Close(fd))
+	return errors.Join(os.NewSyscallError("sendto", unix.Sendto(fd, packet, 0, sockets.RawAddress(own.Addr()))), unix.Close(fd))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/net/netrules"
 	"perch.example/perch/internal/net/segment"
@@ -99,7 +100,7 @@ func provoke(all []endpoint) error {
 // provoke gives a socket a segment that it answers and otherwise ignores (RFC 5961, 4.2).
 func (l endpoint) provoke() error {
 	const ipv6Header = 40
-	fd, err := unix.Socket(familyOf(l.own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	fd, err := unix.Socket(sockets.FamilyOf(l.own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {
 		return os.NewSyscallError("socket", err)
 	}
@@ -107,11 +108,11 @@ func (l endpoint) provoke() error {
 	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, criuMark); err != nil {
 		return err
 	}
-	if err := unix.Bind(fd, sockaddrOf(l.peer.Addr())); err != nil {
+	if err := unix.Bind(fd, sockets.RawAddress(l.peer.Addr())); err != nil {
 		return err
 	}
 	stray := segment.Header{From: l.peer, To: l.own, Flags: segment.SYN | segment.ACK}.Build() // IPv4's checksum is that of the mapped addresses
-	return unix.Sendto(fd, stray.Packet[ipv6Header:], 0, sockaddrOf(l.own.Addr()))
+	return unix.Sendto(fd, stray.Packet[ipv6Header:], 0, sockets.RawAddress(l.own.Addr()))
 }
 
 // holdLoopback refuses packets between some ports as they are sent, so that their data still counts as unsent. Others

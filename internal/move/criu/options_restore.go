@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/datagrams"
 )
 
 // This file gives sockets their options, reads those back, and tries the same before the freeze.
@@ -150,7 +152,7 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 		}
 	}
 	for _, q := range s.Queues {
-		if err := borrow(pids[q.Process], q.FD, q.refill); err != nil {
+		if err := borrow(pids[q.Process], q.FD, func(fd int) error { return datagrams.Refill(fd, q.Datagrams) }); err != nil {
 			return fmt.Errorf("restore a socket's unread datagrams: %w", err)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // ownNetwork gives the test's thread a namespace with the kernel's own defaults, for good.
@@ -127,8 +129,8 @@ func TestListenersThatShareAPortListenAgainWithFastOpen(t *testing.T) {
 	must(0, s.completeListeners(map[int]int{0: os.Getpid()}))
 	for i, o := range s.Options {
 		info := must(unix.GetsockoptTCPInfo(o.FD, unix.IPPROTO_TCP, unix.TCP_INFO))
-		got := fmt.Sprint(info.State, info.Sacked, addressOf(must(unix.Getsockname(o.FD))), must(unix.GetsockoptInt(o.FD, unix.SOL_SOCKET, unix.SO_REUSEADDR)), o.check(o.FD))
-		if want := fmt.Sprint(unix.BPF_TCP_LISTEN, 10+i, addressOf(at), 0, nil); got != want {
+		got := fmt.Sprint(info.State, info.Sacked, sockets.AddressOf(must(unix.Getsockname(o.FD))), must(unix.GetsockoptInt(o.FD, unix.SOL_SOCKET, unix.SO_REUSEADDR)), o.check(o.FD))
+		if want := fmt.Sprint(unix.BPF_TCP_LISTEN, 10+i, sockets.AddressOf(at), 0, nil); got != want {
 			t.Errorf("listener %d has %s, want %s", i, got, want)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // This file moves what a restored Unix socket has to the one that replaces it.
@@ -68,7 +70,7 @@ func (e *unixEnd) copySettings(old, made int) error {
 }
 
 func copyFilter(old, made int) error {
-	if held, err := socketMemory(old, unix.SK_MEMINFO_OPTMEM); err != nil || held == 0 { // A filter takes some.
+	if held, err := sockets.Memory(old, unix.SK_MEMINFO_OPTMEM); err != nil || held == 0 { // A filter takes some.
 		return err
 	}
 	code, count := new([unix.BPF_MAXINSNS]unix.SockFilter), uint32(unix.BPF_MAXINSNS)

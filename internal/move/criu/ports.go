@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // CRIU binds every socket with SO_REUSEADDR and SO_REUSEPORT, and clears them afterwards. Linux notes for each TCP port
@@ -21,7 +23,7 @@ func (s *descriptors) addPort(fd int, on option) error {
 	if err != nil {
 		return os.NewSyscallError("getsockname", err)
 	}
-	port := addressOf(name).Port()
+	port := sockets.AddressOf(name).Port()
 	if port == 0 {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/net/netns"
 )
 
@@ -32,19 +33,10 @@ func getsockopt(fd, level, name int, value []byte) unix.Errno {
 	return errno
 }
 
-// socketMemory returns one of the sums that a socket is charged.
-func socketMemory(fd, sum int) (uint32, error) {
-	var memory [4 * unix.SK_MEMINFO_VARS]byte
-	if errno := getsockopt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO, memory[:]); errno != 0 {
-		return 0, os.NewSyscallError("getsockopt", errno)
-	}
-	return binary.NativeEndian.Uint32(memory[4*sum:]), nil
-}
-
 // checkUnsigned looks at a TCP socket. Only a list of the whole namespace's shows MD5 keys, so it takes that once, and
 // only if a socket has memory for options, as keys need.
 func (s *descriptors) checkUnsigned(fd int) error {
-	if held, err := socketMemory(fd, unix.SK_MEMINFO_OPTMEM); err != nil || held == 0 {
+	if held, err := sockets.Memory(fd, unix.SK_MEMINFO_OPTMEM); err != nil || held == 0 {
 		return err
 	}
 	switch errno := getsockopt(fd, unix.IPPROTO_TCP, tcpAOInfo, make([]byte, tcpAOInfoSize)); {

@@ -417,7 +417,7 @@ func TestAnOptionThatIsNotCarriedIsRefusedBeforeTheFreeze(t *testing.T) {
 func TestTheCallerMayRefuseAConnection(t *testing.T) {
 	p := startPuppet(t, compile(t, "puppet"))
 	p.source.AdmitConnection = func(local, remote netip.AddrPort) error { return fmt.Errorf("%v to %v", local, remote.Addr()) }
-	p.mustRefuse("[fd00::1]:7000 to fd00::2")
+	p.mustRefuse(fmt.Sprintf("[%v]:7000 to %v", task6, client6))
 }
 
 func TestADescriptorThatIsReusedLateIsTheNewConnection(t *testing.T) {

@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -63,14 +64,25 @@ func (table *descriptorTable) create(number uint64, args ...uint64) int {
 	return table.lowest(0)
 }
 
+// reopen adds a call that makes another open file of a descriptor's inode. O_NONBLOCK keeps that from waiting.
+func (table *descriptorTable) reopen(fd int, flags uint64) int {
+	path := table.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", fd))
+	return table.create(unix.SYS_OPEN, path, flags&^unix.O_NOFOLLOW|unix.O_NONBLOCK)
+}
+
 // noTwin is for createPair.
 const noTwin = -1
 
 // createPair adds a call that opens two files, and whose last argument is for them. It returns the first or the second.
 // The other becomes the descriptor twin, which is still to come and whose open is then not called, or else it is closed.
 func (table *descriptorTable) createPair(keep, twin int, number uint64, args ...uint64) int {
-	kept, other, spare := table.lowest(keep), table.lowest(1-keep), table.lowest(2)
 	table.stub.add(number, append(slices.Clip(args), table.stub.placeWords(0))...)
+	return table.keepPair(table.lowest(keep), table.lowest(1-keep), twin)
+}
+
+// keepPair is the rest of createPair, for the two files that the last calls have opened.
+func (table *descriptorTable) keepPair(kept, other, twin int) int {
+	spare := table.lowest(2)
 	if twin == noTwin {
 		table.stub.add(unix.SYS_CLOSE, uint64(other))
 		return kept

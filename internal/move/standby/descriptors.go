@@ -24,6 +24,7 @@ type fileRecord struct {
 	User    uint64 `kernel:"f_inode.i_uid"`
 	Group   uint64 `kernel:"f_inode.i_gid"`
 	Device  uint64 `kernel:"f_inode.i_rdev"`
+	Links   uint64 `kernel:"f_inode.i_nlink"`
 	Magic   uint64 `kernel:"f_inode.i_sb.s_magic"`
 	Locks   uint64 `kernel:"f_inode.i_flctx"`
 	// Name is the start of the name of an anonymous file, such as "[eventfd]".
@@ -58,6 +59,16 @@ type openFile interface {
 // noise.
 type earlyFile interface{ canBeEarly(r *fileRecord) bool }
 
+// A foreseenFile has a check for the rounds, which spares its task a freeze that would be in vain.
+type foreseenFile interface {
+	foresee(s *Source, r *fileRecord) error
+}
+
+// A preparedFile has work at the target before any other file is opened, and may open itself then by [Standby.openNow].
+type preparedFile interface {
+	prepare(t *Standby, d *descriptor) error
+}
+
 // A pollableFile may say that its copy is ready for just what the source is, and gains no event by itself. Its edges are then
 // not reported again.
 type pollableFile interface{ hasSameEvents() bool }
@@ -68,19 +79,23 @@ var fileTypes = []struct {
 	claims func(*fileRecord) bool
 	empty  func() openFile
 }{
+	{"nameless file", claimsNameless, func() openFile { return new(namelessFile) }},
 	{"path", claimsPath, func() openFile { return new(pathFile) }},
 	{"pipe", claimsPipe, func() openFile { return new(pipeEnd) }},
+	{"FIFO", claimsNamedPipe, func() openFile { return new(namedPipe) }},
 	{"eventfd", claimsEventCounter, func() openFile { return new(eventCounter) }},
 	{"timerfd", claimsTimer, func() openFile { return new(timerFile) }},
 	{"epoll", claimsEpoll, func() openFile { return new(epollSet) }},
 	{"port", claimsPort, func() openFile { return new(tcpPort) }},
 	{"connection", claimsConnection, func() openFile { return new(connection) }},
-	{"socket pair", claimsPairEnd, func() openFile { return new(pairEnd) }},
+	{"UDP socket", claimsUDP, func() openFile { return new(udpSocket) }},
+	{"Unix socket", claimsUnix, func() openFile { return new(unixSocket) }},
 	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
 }
 
 func init() {
 	gob.RegisterName("standby given", new(givenStream))
+	gob.RegisterName("standby reopened", new(reopenedStream))
 	for _, t := range fileTypes {
 		gob.RegisterName("standby "+t.name, t.empty())
 	}
@@ -95,6 +110,14 @@ type descriptor struct {
 	// Owner is the user and group of a socket or a pipe, which would otherwise be root's. Firewalls match a socket's.
 	Owner  [2]uint64
 	Opener opener
+}
+
+// owner returns a descriptor's Owner. A file with a name keeps its own, and so does the runtime's stream.
+func (r *fileRecord) owner(file openFile) [2]uint64 {
+	if _, isPipe := file.(*pipeEnd); isPipe || r.Magic == unix.SOCKFS_MAGIC {
+		return [2]uint64{r.User, r.Group}
+	}
+	return [2]uint64{}
 }
 
 // descriptorKind carries descriptors, and the watches of epoll sets.
@@ -148,6 +171,9 @@ type renewal struct {
 func (s *Source) claim(r *fileRecord) openFile {
 	if s.isGiven(r) {
 		return new(givenStream)
+	}
+	if stream := s.reopenedStreamOf(r); stream != nil {
+		return stream
 	}
 	for _, t := range fileTypes {
 		if t.claims(r) {

@@ -85,6 +85,13 @@ func (k *descriptorReceiver) close(t *Standby, all []int) error {
 
 func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 	k.table.expect(all)
+	for i := range all {
+		if file, isPrepared := all[i].File.(preparedFile); isPrepared {
+			if err := file.prepare(t, &all[i]); err != nil {
+				return err
+			}
+		}
+	}
 	caller := t.pid
 	for i := range all {
 		d := &all[i]
@@ -98,6 +105,17 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 		t.changed[d.FD] = true
 	}
 	return t.stub.run(caller)
+}
+
+// openNow makes a descriptor ahead of the others, and returns once that has been done.
+func (t *Standby) openNow(d *descriptor) error {
+	if err := t.stub.run(t.pid); err != nil {
+		return err
+	}
+	table := t.descriptors.table
+	table.add(d)
+	table.twins[d.FD] = true
+	return t.stub.run(t.openerOf(d))
 }
 
 // openerOf returns the thread that should open a descriptor. A TCP socket that CRIU made under the task's own ids gets the

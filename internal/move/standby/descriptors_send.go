@@ -53,7 +53,7 @@ func (k *descriptorSender) hasFile(fd, original int) bool {
 func (k *descriptorSender) send(s *Source) error {
 	k.message = descriptorMessage{TableSize: s.process.TableSize, IsObserved: s.observation != nil}
 	if !k.hasSentSamples {
-		k.hasSentSamples, k.message.Samples = true, []openFile{new(givenStream)}
+		k.hasSentSamples, k.message.Samples = true, []openFile{new(givenStream), new(reopenedStream)}
 		for _, t := range fileTypes {
 			k.message.Samples = append(k.message.Samples, t.empty())
 		}
@@ -196,6 +196,11 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 	}
 	sent := &k.sent[f.FD]
 	if !s.frozen {
+		if foreseen, can := file.(foreseenFile); can {
+			if err := foreseen.foresee(s, r); err != nil {
+				return err
+			}
+		}
 		early, mayBeEarly := file.(earlyFile)
 		sent.isEarly = mayBeEarly && early.canBeEarly(r) && f.FD >= streamCount && f.Original == f.FD
 		if !sent.isEarly {
@@ -204,7 +209,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 		_, sent.isConnection = file.(*connection)
 		sent.isExact = !sent.isConnection || r.Socket.isQuiet()
 	}
-	if s.frozen && r.Magic == unix.PIPEFS_MAGIC {
+	if s.frozen && r.isPipe() {
 		k.pipes = append(k.pipes, *r)
 	}
 	d := descriptor{FD: f.FD, Original: f.Original, Flags: r.Flags, Opener: r.Opener, CloseOnExec: f.CloseOnExec}
@@ -212,10 +217,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 		if err := file.read(s, r); err != nil {
 			return err
 		}
-		d.File = file
-		if r.Magic == unix.SOCKFS_MAGIC || r.Magic == unix.PIPEFS_MAGIC && !s.isGiven(r) {
-			d.Owner = [2]uint64{r.User, r.Group}
-		}
+		d.File, d.Owner = file, r.owner(file)
 		pollable, isPollable := file.(pollableFile)
 		sent.hasSameEvents = isPollable && pollable.hasSameEvents()
 	}

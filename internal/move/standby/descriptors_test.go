@@ -33,6 +33,17 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "counting-timer-files", user: nobody},
 		{kind: "posix-timers", user: nobody},
 		{kind: "due-posix-timers", user: nobody},
+		{kind: "unix-listeners", user: nobody},
+		{kind: "unix-connections", user: nobody},
+		{kind: "unix-datagrams", user: nobody},
+		{kind: "udp-sockets", user: root},
+		{kind: "fast-open", user: nobody},
+		{kind: "fifos", user: nobody},
+		{kind: "reopened-streams", user: root},
+		{kind: "nameless-files", user: nobody},
+		{kind: "shared-with-a-child", user: nobody},
+		{"waiting-unix-client", root, "a connection that waits"},
+		{"large-memfd", root, "has over 4 MiB"},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)

@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +40,33 @@ func (*givenStream) read(*Source, *fileRecord) error { return nil }
 func (*givenStream) open(_ *descriptorTable, d *descriptor) int { return d.FD }
 
 func (*givenStream) fill(*Standby, *descriptor) error { return nil }
+
+// A reopenedStream is a second open file of a given pipe, as a program has that logs to /dev/stdout.
+type reopenedStream struct {
+	// Given is the descriptor that still has the runtime's.
+	Given int
+}
+
+func (s *Source) reopenedStreamOf(r *fileRecord) *reopenedStream {
+	if r.Magic != unix.PIPEFS_MAGIC || r.Flags&(unix.O_ACCMODE|unix.O_PATH) != unix.O_WRONLY {
+		return nil
+	}
+	name := fmt.Sprintf("pipe:[%d]", r.Pipe.Number)
+	for fd, stream := range s.options.Streams {
+		if stream == name && s.isGiven(&fileRecord{FD: uint64(fd)}) {
+			return &reopenedStream{fd}
+		}
+	}
+	return nil
+}
+
+func (*reopenedStream) read(*Source, *fileRecord) error { return nil }
+
+func (f *reopenedStream) open(table *descriptorTable, d *descriptor) int {
+	return table.reopen(f.Given, d.Flags)
+}
+
+func (*reopenedStream) fill(*Standby, *descriptor) error { return nil }
 
 // closeLackingStreams adds the calls that close those of the first descriptors that the source has closed.
 func closeLackingStreams(t *Standby) {

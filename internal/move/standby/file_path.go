@@ -61,11 +61,15 @@ func storesFiles(magic uint64) bool {
 }
 
 func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
-	link := procPath(s.pid, "fd/%d", r.FD)
-	if f.Path, err = resolve(s.pid, link); err != nil {
+	if f.Path, err = resolve(s.pid, procPath(s.pid, "fd/%d", r.FD)); err != nil {
 		return err
 	}
-	info, err := os.Stat(link)
+	return f.readState(s, r)
+}
+
+// readState reads all but the path.
+func (f *pathFile) readState(s *Source, r *fileRecord) error {
+	info, err := os.Stat(procPath(s.pid, "fd/%d", r.FD))
 	if err != nil {
 		return err
 	}
@@ -117,11 +121,9 @@ func (f *pathFile) open(table *descriptorTable, d *descriptor) int {
 	return table.create(unix.SYS_OPEN, table.stub.place([]byte(f.Path)), d.Flags&^(unix.O_CREAT|unix.O_TRUNC|unix.O_EXCL)|unix.O_NONBLOCK)
 }
 
-// fill takes the locks, which must follow every close, since to close any descriptor of a file drops its POSIX locks.
 func (f *pathFile) fill(t *Standby, d *descriptor) error {
-	fd := uint64(d.FD)
 	if f.Regular {
-		info, err := os.Stat(procPath(t.pid, "fd/%d", fd))
+		info, err := os.Stat(procPath(t.pid, "fd/%d", d.FD))
 		if err != nil {
 			return err
 		}
@@ -129,11 +131,17 @@ func (f *pathFile) fill(t *Standby, d *descriptor) error {
 			return refuse("%s has %d bytes here, and not %d", f.Path, info.Size(), f.Size)
 		}
 	}
+	f.giveState(t.stub, uint64(d.FD))
+	return nil
+}
+
+// giveState takes the locks, which must follow every close, since to close any descriptor of a file drops its POSIX locks.
+func (f *pathFile) giveState(s *stub, fd uint64) {
 	if f.Regular && f.Offset != 0 {
-		t.stub.expect(int(f.Offset), unix.SYS_LSEEK, fd, f.Offset, unix.SEEK_SET)
+		s.expect(int(f.Offset), unix.SYS_LSEEK, fd, f.Offset, unix.SEEK_SET)
 	}
 	for _, advice := range f.Advice {
-		t.stub.add(unix.SYS_FADVISE64, fd, 0, 0, uint64(advice))
+		s.add(unix.SYS_FADVISE64, fd, 0, 0, uint64(advice))
 	}
 	for _, lock := range f.Locks {
 		whole, part := uint64(unix.LOCK_SH), unix.Flock_t{Type: unix.F_RDLCK, Start: lock.Start, Len: lock.Length}
@@ -142,12 +150,11 @@ func (f *pathFile) fill(t *Standby, d *descriptor) error {
 		}
 		switch lock.Class {
 		case "FLOCK":
-			t.stub.add(unix.SYS_FLOCK, fd, whole|unix.LOCK_NB)
+			s.add(unix.SYS_FLOCK, fd, whole|unix.LOCK_NB)
 		case "POSIX":
-			t.stub.add(unix.SYS_FCNTL, fd, unix.F_SETLK, t.stub.place(bytesOf(&part)))
+			s.add(unix.SYS_FCNTL, fd, unix.F_SETLK, s.place(bytesOf(&part)))
 		default:
-			t.stub.add(unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, t.stub.place(bytesOf(&part)))
+			s.add(unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, s.place(bytesOf(&part)))
 		}
 	}
-	return nil
 }

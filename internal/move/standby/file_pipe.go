@@ -3,15 +3,15 @@
 package standby
 
 import (
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 type pipeRecord struct {
-	Files uint64 `kernel:"private_data>pipe_inode_info:files"`
-	Slots uint64 `kernel:"private_data>pipe_inode_info:max_usage"`
+	Files  uint64 `kernel:"private_data>pipe_inode_info:files"`
+	Number uint64 `kernel:"f_inode.i_ino"`
+	Slots  uint64 `kernel:"private_data>pipe_inode_info:max_usage"`
 }
 
 // A pipeEnd is an end of a pipe that has no end in another process.
@@ -30,24 +30,19 @@ func claimsPipe(r *fileRecord) bool {
 	return r.Magic == unix.PIPEFS_MAGIC && r.Flags&(unix.O_DIRECT|unix.O_PATH|unix.O_RDWR) == 0
 }
 
-// checkPipes refuses a pipe that has an open file which the process lacks.
+// checkPipes refuses a pipe or a FIFO that has an open file which the task lacks. It passes over the runtime's.
 func checkPipes(s *Source, records []fileRecord) error {
-	files := map[uint64]map[uint64]bool{}
-	for i := range records {
-		if r := &records[i]; claimsPipe(r) {
-			if files[r.Inode] == nil {
-				files[r.Inode] = map[uint64]bool{}
-			}
-			files[r.Inode][r.Address] = true
-		}
-	}
-	given := map[uint64]bool{}
+	files, given := map[uint64]map[uint64]bool{}, map[uint64]bool{}
 	for i := range records {
 		r := &records[i]
-		if s.isGiven(r) {
-			given[r.Address] = true
+		if files[r.Inode] == nil {
+			files[r.Inode] = map[uint64]bool{}
 		}
-		if claimsPipe(r) && !given[r.Address] && uint64(len(files[r.Inode])) != r.Pipe.Files {
+		files[r.Inode][r.Address] = true
+		given[r.Address] = given[r.Address] || s.isGiven(r) || s.reopenedStreamOf(r) != nil
+	}
+	for i := range records {
+		if r := &records[i]; !given[r.Address] && uint64(len(files[r.Inode])) != r.Pipe.Files {
 			return refuse("descriptor %d is a pipe with an end outside the task", r.FD)
 		}
 	}
@@ -114,7 +109,7 @@ func (p *pipeEnd) open(table *descriptorTable, d *descriptor) int {
 	}
 	ends := table.pipes[p.Pipe]
 	if first := ends[0].FD; first != d.FD {
-		return table.create(unix.SYS_OPEN, table.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", first)), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
+		return table.reopen(first, d.Flags)
 	}
 	twin := noTwin
 	for _, end := range ends {
@@ -139,6 +134,9 @@ func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
 	waiting, err := unix.IoctlGetInt(own, unix.TIOCINQ)
 	if err != nil || waiting == len(p.Data) { // Another end that reads has brought the same data.
 		return os.NewSyscallError("ioctl", err)
+	}
+	if waiting != 0 {
+		return refuse("descriptor %d is a FIFO that has other data here", d.FD)
 	}
 	n, err := unix.Write(own, p.Data)
 	if err != nil || n != len(p.Data) {

@@ -42,6 +42,8 @@ type socketRecord struct {
 	UnixName      uint64 `kernel:"private_data>socket:sk>unix_sock:addr"`
 	UnixPeerName  uint64 `kernel:"private_data>socket:sk>unix_sock:peer>unix_sock:addr"`
 	UnixPeerMaker uint64 `kernel:"private_data>socket:sk.sk_peer_pid"`
+	UnixPeer      uint64 `kernel:"private_data>socket:sk>unix_sock:peer"`
+	UnixPeerFlags uint64 `kernel:"private_data>socket:sk>unix_sock:peer.__sk_common.skc_flags"`
 	UnixPeerFile  uint64 `kernel:"private_data>socket:sk>unix_sock:peer.sk_socket.file"`
 }
 
@@ -69,11 +71,23 @@ func (r *socketRecord) ends() (local, remote netip.AddrPort) {
 	return end(e.Local4, &e.Local6, e.LocalPort), end(e.Remote4, &e.Remote6, e.RemotePort)
 }
 
+// isInternet is false of a socket with a program of BPF.
+func isInternet(r *fileRecord) bool {
+	socket := &r.Socket
+	return r.Magic == unix.SOCKFS_MAGIC && (socket.Family == unix.AF_INET || socket.Family == unix.AF_INET6) && socket.Filter == 0 && socket.Steering == 0
+}
+
 func isTCP(r *fileRecord) bool {
 	socket := &r.Socket
-	isInternet := socket.Family == unix.AF_INET || socket.Family == unix.AF_INET6
-	return r.Magic == unix.SOCKFS_MAGIC && isInternet && socket.Type == unix.SOCK_STREAM && socket.Protocol == unix.IPPROTO_TCP &&
-		socket.Filter == 0 && socket.Steering == 0 && socket.Layer == 0 && socket.Signatures == 0 && int32(socket.PeekOffset) < 0
+	return isInternet(r) && socket.Type == unix.SOCK_STREAM && socket.Protocol == unix.IPPROTO_TCP &&
+		socket.Layer == 0 && socket.Signatures == 0 && int32(socket.PeekOffset) < 0
+}
+
+func socketAddress(family int, at netip.AddrPort) unix.Sockaddr {
+	if family == unix.AF_INET {
+		return &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: at.Addr().As16(), Port: int(at.Port())}
 }
 
 // A tcpPort is a TCP socket without a peer: a listener, or one that is bound or new. The connections that wait at a listener
@@ -126,11 +140,7 @@ func (p *tcpPort) fill(t *Standby, d *descriptor) error {
 }
 
 func (p *tcpPort) bind(own int) error {
-	var name unix.Sockaddr = &unix.SockaddrInet6{Addr: p.Local.Addr().As16(), Port: int(p.Local.Port())}
-	if p.Family == unix.AF_INET {
-		name = &unix.SockaddrInet4{Addr: p.Local.Addr().As4(), Port: int(p.Local.Port())}
-	}
-	return os.NewSyscallError("bind", unix.Bind(own, name))
+	return os.NewSyscallError("bind", unix.Bind(own, socketAddress(p.Family, p.Local)))
 }
 
 // listen may follow an earlier call that has failed, but has bound the socket.

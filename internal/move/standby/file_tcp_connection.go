@@ -140,17 +140,11 @@ func (o *optionRecord) forRepair() *tcprepair.Options {
 }
 
 func peekUnread(s *Source, r *fileRecord) ([]byte, error) {
-	unread := make([]byte, uint32(r.Socket.Connection.Received-r.Socket.Connection.Read))
-	if len(unread) == 0 {
+	size := uint32(r.Socket.Connection.Received - r.Socket.Connection.Read)
+	if size == 0 {
 		return nil, nil
 	}
-	return unread, borrow(s.pidfd, r.fd(), func(own int) error {
-		n, _, err := unix.Recvfrom(own, unread, unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		if err == nil && n != len(unread) {
-			return refuse("only %d of a connection's %d bytes can be read", n, len(unread))
-		}
-		return os.NewSyscallError("recvfrom", err)
-	})
+	return s.peekAt(r, int(size))
 }
 
 // dumpConnection puts the socket into repair mode for a moment, which is the only way to read the data that it has to send.

@@ -69,7 +69,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{"inotify", "0", "inotify"},
 		{kind: "child", shows: "0"},
 		{"shared-memory", "0", "no path leads to /dev/zero"},
-		{"deleted-file", "0", "gone is deleted"},
+		{kind: "deleted-file", shows: "0"},
 		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
 	} {
 		t.Run(row.kind, func(t *testing.T) {

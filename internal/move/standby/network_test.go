@@ -18,8 +18,8 @@ import (
 
 // These are the addresses of the task and of its clients.
 var (
-	task6, client6 = netip.MustParseAddr("fd00::1"), netip.MustParseAddr("fd00::2")
-	task4, client4 = netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
+	task6, client6 = netip.MustParseAddr("fd70:6572:6368::1"), netip.MustParseAddr("fd70:6572:6368::2")
+	task4, client4 = netip.MustParseAddr("240.0.0.1"), netip.MustParseAddr("240.0.0.2")
 )
 
 // A host is a network namespace with a device, whose packets the test passes on.

@@ -80,7 +80,7 @@ func (holders fileHolders) add(s *Source, wanted func(*kernelstate.File) bool) {
 // joins returns what a file has in common with those that it must be made with.
 func (r *fileRecord) joins() []uint64 {
 	switch {
-	case r.Magic == unix.PIPEFS_MAGIC:
+	case r.isPipe() || claimsNameless(r):
 		return []uint64{r.Inode}
 	case r.Magic == unix.SOCKFS_MAGIC && r.Socket.Family == unix.AF_UNIX && r.Socket.UnixPeerFile != 0:
 		return []uint64{r.Address, r.Socket.UnixPeerFile}
@@ -140,7 +140,10 @@ func (s *Source) addGuest(holder *Source, r fileRecord) int {
 
 // treeHas reports whether any process of the frozen tree has an open file.
 func (s *Source) treeHas(address uint64) bool {
-	return s.tree.holders[address].maker != nil || s.descriptorOf(address) != noFile
+	if s.tree.holders != nil {
+		return s.tree.holders[address].maker != nil
+	}
+	return slices.ContainsFunc(s.observation.snapshot.Files(), func(f kernelstate.File) bool { return f.Address == address })
 }
 
 // othersFile reports whether another process makes a descriptor's file. A standby has its given streams from its parent.
@@ -176,9 +179,9 @@ func (k *descriptorSender) addGuests(s *Source) error {
 		if err != nil {
 			return inProcess(g.holder.relative.String(), inKind("descriptors", err))
 		}
-		d := descriptor{FD: g.fd, Original: g.fd, Flags: r.Flags, File: file, Owner: [2]uint64{r.User, r.Group}, Opener: r.Opener}
+		d := descriptor{FD: g.fd, Original: g.fd, Flags: r.Flags, File: file, Owner: r.owner(file), Opener: r.Opener}
 		k.message.Descriptors, k.message.Guests = append(k.message.Descriptors, d), append(k.message.Guests, g.fd)
-		if r.FD = uint64(g.fd); r.Magic == unix.PIPEFS_MAGIC {
+		if r.FD = uint64(g.fd); r.isPipe() {
 			k.pipes = append(k.pipes, *r)
 		}
 	}

@@ -2,7 +2,12 @@
 #define main contained
 #include "contained.c"
 #undef main
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <stddef.h>
 #include <sys/timerfd.h>
+#include <sys/un.h>
+#include <sys/wait.h>
 
 static const struct timespec no_wait, long_wait = {20};
 
@@ -115,6 +120,241 @@ static void due_posix_timers(void) {
 	FOR_EACH_QUESTION {}
 }
 
+// A name that starts with "@" is abstract.
+static socklen_t fill_name(struct sockaddr_un *name, const char *text) {
+	*name = (struct sockaddr_un){AF_UNIX};
+	strcpy(name->sun_path, text);
+	if (*text == '@') name->sun_path[0] = 0;
+	return offsetof(struct sockaddr_un, sun_path) + strlen(text) + (*text != '@');
+}
+
+static int bound(int type, const char *text) {
+	struct sockaddr_un name;
+	int fd = socket(AF_UNIX, type | SOCK_NONBLOCK, 0);
+	CHECK(!text || !bind(fd, (void *)&name, fill_name(&name, text)));
+	return fd;
+}
+
+static int listening(int type, const char *text) {
+	int fd = bound(type, text);
+	CHECK(!listen(fd, 7));
+	return fd;
+}
+
+static int connected(int fd, const char *text) {
+	struct sockaddr_un name;
+	CHECK(!connect(fd, (void *)&name, fill_name(&name, text)));
+	return fd;
+}
+
+static int has_name(int (*ask)(int, struct sockaddr *, socklen_t *), int fd, const char *text) {
+	struct sockaddr_un name, wanted;
+	socklen_t size = sizeof name;
+	return !ask(fd, (void *)&name, &size) && size == fill_name(&wanted, text) && !memcmp(&name, &wanted, size);
+}
+
+static void put(int fd, const char *text) { CHECK(write(fd, text, strlen(text)) == strlen(text)); }
+
+static int gives(int fd, const char *text) {
+	char got[64];
+	return read(fd, got, sizeof got) == strlen(text) && !memcmp(got, text, strlen(text));
+}
+
+static int takes_a_client(int server, int type, const char *text) {
+	return !close(connected(bound(type, 0), text)) && !close(accept(server, 0, 0));
+}
+
+static void unix_listeners(void) {
+	struct stat status;
+	CHECK(!mkdir("/mnt/d", 0755) && !chdir("/mnt"));
+	int plain = listening(SOCK_STREAM, "/mnt/plain"), relative = listening(SOCK_SEQPACKET, "d/relative"), abstract = listening(SOCK_STREAM, "@abstract");
+	int renamed = listening(SOCK_STREAM, "/mnt/first"), linked = listening(SOCK_STREAM, "/mnt/temporary"), removed = listening(SOCK_STREAM, "/mnt/removed");
+	int unbound = bound(SOCK_STREAM, 0);
+	CHECK(!rename("first", "renamed") && !link("temporary", "linked") && !unlink("temporary") && !unlink("removed") && !chdir("/"));
+	CHECK(!chmod("/mnt/plain", 0640) && !setsockopt(plain, SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int)));
+	for (const char *path[] = {"/mnt/plain", "/mnt/d", 0}, **p = path; *p; p++) CHECK(!utimensat(0, *p, (struct timespec[]){{5}, {7}}, 0));
+	FOR_EACH_QUESTION {
+		CHECK(!stat("/mnt/plain", &status) && status.st_mode == (S_IFSOCK | 0640) && status.st_mtime == 7 && status.st_uid == getuid());
+		CHECK(!stat("/mnt/d", &status) && status.st_mtime == 7 && has_name(getsockname, relative, "d/relative"));
+		CHECK(takes_a_client(plain, SOCK_STREAM, "/mnt/plain") && takes_a_client(relative, SOCK_SEQPACKET, "/mnt/d/relative"));
+		CHECK(takes_a_client(abstract, SOCK_STREAM, "@abstract") && takes_a_client(renamed, SOCK_STREAM, "/mnt/renamed"));
+		CHECK(takes_a_client(linked, SOCK_STREAM, "/mnt/linked") && has_name(getsockname, removed, "/mnt/removed"));
+		CHECK(access("/mnt/first", F_OK) && access("/mnt/temporary", F_OK) && access("/mnt/removed", F_OK));
+	}
+}
+
+static void unix_connections(void) {
+	static char much[150000], got[sizeof much];
+	int early = dup(0), server = listening(SOCK_STREAM, "/mnt/server"), packets = listening(SOCK_SEQPACKET, "@packets");
+	for (int i = 0; i < sizeof much; i++) much[i] = i % 251;
+	close(early); // So a client has a lower number than its listener.
+	for (;;) {
+		int caller = connected(bound(SOCK_STREAM, "@caller"), "/mnt/server"), callee = accept(server, 0, 0);
+		int gone = connected(bound(SOCK_STREAM, 0), "/mnt/server"), left = accept(server, 0, 0);
+		int reset = connected(bound(SOCK_STREAM, 0), "/mnt/server"), resetter = accept(server, 0, 0);
+		int sender = connected(bound(SOCK_SEQPACKET, 0), "@packets"), receiver = accept(packets, 0, 0);
+		CHECK(write(caller, much, sizeof much) == sizeof much && read(callee, got, 10) == 10);
+		put(callee, "back"), put(gone, "last"), put(reset, "unread"), put(sender, "one"), put(sender, "two");
+		CHECK(!close(gone) && !close(resetter) && !shutdown(callee, SHUT_WR) && !setsockopt(caller, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){9}, 16));
+		await_question();
+		struct ucred peer;
+		CHECK(!getsockopt(caller, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) && peer.pid == getpid() && peer.uid == getuid());
+		CHECK(has_name(getpeername, callee, "@caller") && has_name(getpeername, caller, "/mnt/server") && has_name(getsockname, left, "/mnt/server"));
+		CHECK(read(callee, got + 10, sizeof got) == sizeof much - 10 && !memcmp(got, much, sizeof much) && gives(caller, "back") && gives(caller, ""));
+		CHECK(gives(left, "last") && gives(left, "") && read(reset, got, 1) < 0 && errno == ECONNRESET && gives(receiver, "one") && gives(receiver, "two"));
+		close(caller), close(callee), close(left), close(reset), close(sender), close(receiver);
+	}
+}
+
+static int gives_from(int fd, const char *text, const char *sender) {
+	struct sockaddr_un name, wanted;
+	socklen_t size = sizeof name;
+	char got[64];
+	if (recvfrom(fd, got, sizeof got, 0, (void *)&name, &size) != strlen(text) || memcmp(got, text, strlen(text))) return 0;
+	return sender ? size == fill_name(&wanted, sender) && !memcmp(&name, &wanted, size) : size <= sizeof(sa_family_t);
+}
+
+static void unix_datagrams(void) {
+	int log = bound(SOCK_DGRAM, "/mnt/log"), named = connected(bound(SOCK_DGRAM, "@named"), "/mnt/log"), nameless = connected(bound(SOCK_DGRAM, 0), "/mnt/log");
+	int other = bound(SOCK_DGRAM, "@other"), pair[2], orphan[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_DGRAM, 0, pair) && !socketpair(AF_UNIX, SOCK_DGRAM, 0, orphan) && !close(orphan[1]));
+	for (;;) {
+		int passing = connected(bound(SOCK_DGRAM, 0), "@other");
+		put(named, "a"), put(nameless, ""), put(named, "bc"), put(passing, "d"), close(passing), put(pair[0], "e"), put(pair[0], "fg");
+		await_question();
+		CHECK(gives_from(log, "a", "@named") && gives_from(log, "", 0) && gives_from(log, "bc", "@named") && read(log, &(char){0}, 1) < 0);
+		CHECK(gives_from(other, "d", 0) && gives(pair[1], "e") && gives(pair[1], "fg"));
+	}
+}
+
+static void waiting_unix_client(void) {
+	int server = listening(SOCK_STREAM, "@server");
+	for (;;) {
+		int caller = connected(bound(SOCK_STREAM, 0), "@server");
+		await_question();
+		CHECK(!close(accept(server, 0, 0)) && !close(caller));
+	}
+}
+
+static struct sockaddr_in6 address(const char *text, int port) {
+	struct sockaddr_in6 at = {AF_INET6, htons(port)};
+	CHECK(inet_pton(AF_INET6, text, &at.sin6_addr) == 1);
+	return at;
+}
+
+static int port_of(int fd) {
+	struct sockaddr_in6 at;
+	CHECK(!getsockname(fd, (void *)&at, &(socklen_t){sizeof at}));
+	return ntohs(at.sin6_port);
+}
+
+static void udp_sockets(void) {
+	static char much[3000], got[sizeof much + 1];
+	struct sockaddr_in6 any = address("::", 53), own = address("::1", 53), from;
+	struct sockaddr_in own4 = {AF_INET, htons(53), {htonl(INADDR_LOOPBACK)}};
+	int server = socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK, 0), caller = socket(AF_INET6, SOCK_DGRAM, 0), four = socket(AF_INET, SOCK_DGRAM, 0);
+	int fresh = socket(AF_INET, SOCK_DGRAM, 0), on = 1, room = 50000, hops = 9;
+	CHECK(!setsockopt(server, SOL_IPV6, IPV6_RECVHOPLIMIT, &on, sizeof on) && !setsockopt(server, SOL_IP, IP_PKTINFO, &on, sizeof on));
+	CHECK(!setsockopt(server, SOL_SOCKET, SO_BROADCAST, &on, sizeof on) && !setsockopt(caller, SOL_SOCKET, SO_RCVBUF, &room, sizeof room));
+	CHECK(!setsockopt(caller, SOL_IPV6, IPV6_UNICAST_HOPS, &hops, sizeof hops) && !setsockopt(four, SOL_IP, IP_RECVERR, &on, sizeof on));
+	CHECK(!bind(server, (void *)&any, sizeof any) && !connect(caller, (void *)&own, sizeof own));
+	memset(much, 7, sizeof much);
+	for (int port = port_of(caller);;) {
+		struct sockaddr_in6 back = address("::1", port);
+		put(caller, "a"), put(caller, ""), sendto(four, "four", 4, 0, (void *)&own4, sizeof own4), write(caller, much, sizeof much);
+		CHECK(sendto(server, "back", 4, 0, (void *)&back, sizeof back) == 4 && ppoll(&(struct pollfd){caller, POLLIN}, 1, &long_wait, 0) == 1);
+		await_question();
+		struct { struct cmsghdr header; int hops; } control;
+		struct msghdr first = {&from, sizeof from, &(struct iovec){got, 9}, 1, &control, sizeof control};
+		CHECK(recvmsg(server, &first, 0) == 1 && *got == 'a' && ntohs(from.sin6_port) == port && control.hops == hops && gives(server, ""));
+		CHECK(recvfrom(server, got, 9, 0, (void *)&from, &(socklen_t){sizeof from}) == 4 && ntohs(from.sin6_port) == port_of(four));
+		CHECK(read(server, got, sizeof got) == sizeof much && !memcmp(got, much, sizeof much) && read(server, got, 1) < 0 && gives(caller, "back"));
+		if (count == 3) CHECK(!connect(caller, &(struct sockaddr){AF_UNSPEC}, sizeof own) && !port_of(caller) && !port_of(fresh)); // The kernel chose its port.
+		if (count == 3) FOR_EACH_QUESTION {}
+	}
+}
+
+static void fast_open(void) {
+	int idle = socket(AF_INET6, SOCK_STREAM, 0), on = 1;
+	CHECK(!setsockopt(listener, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on) && !setsockopt(idle, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on));
+	FOR_EACH_QUESTION {}
+}
+
+static int events(int fd) {
+	struct pollfd asked = {fd, POLLIN};
+	poll(&asked, 1, 0);
+	return asked.revents;
+}
+
+static void fifos(void) {
+	CHECK(!mkfifo("/mnt/both", 0600) && !mkfifo("/mnt/ends", 0600) && !mkfifo("/mnt/unused", 0600) && !mkfifo("/mnt/left", 0600));
+	int early = dup(0), both = open("/mnt/both", O_RDWR), reader = open("/mnt/ends", O_RDONLY | O_NONBLOCK);
+	int unused = open("/mnt/unused", O_RDONLY | O_NONBLOCK), left = open("/mnt/left", O_RDONLY | O_NONBLOCK);
+	CHECK(!close(open("/mnt/left", O_WRONLY)) && !close(early));
+	for (int writer = open("/mnt/ends", O_WRONLY);;) {
+		put(both, "a"), put(writer, "bc");
+		await_question();
+		CHECK(gives(both, "a") && gives(reader, "bc") && !events(reader) && !events(unused) && events(left) == POLLHUP);
+	}
+}
+
+static void reopened_streams(void) {
+	int output = open("/dev/stdout", O_WRONLY | O_APPEND | O_CREAT, 0600), errors = open("/dev/stderr", O_WRONLY | O_APPEND);
+	struct stat one, other;
+	CHECK(dup2(errors, 2) == 2);
+	FOR_EACH_QUESTION CHECK(!fstat(1, &one) && !fstat(output, &other) && one.st_ino == other.st_ino && !fstat(errors, &other) && one.st_ino != other.st_ino);
+}
+
+static void nameless_files(void) {
+	struct stat status;
+	char path[32], got[4];
+	int deleted = open("/mnt/deleted", O_CREAT | O_RDWR | O_APPEND, 0640), again = open("/mnt/deleted", O_RDONLY);
+	int memory = memfd_create("memory", MFD_CLOEXEC), sealed = memfd_create("sealed", MFD_ALLOW_SEALING);
+	int linkable = open("/mnt", O_TMPFILE | O_RDWR, 0600), private = open("/mnt", O_TMPFILE | O_RDWR | O_EXCL, 0600);
+	put(sealed, "seal"), put(linkable, "link");
+	CHECK(!unlink("/mnt/deleted") && !flock(deleted, LOCK_EX) && !fcntl(sealed, F_ADD_SEALS, F_SEAL_WRITE) && pwrite(memory, "far", 3, 1 << 30) == 3);
+	for (;;) {
+		put(deleted, "more");
+		CHECK(!futimens(deleted, (struct timespec[]){{5}, {7}}));
+		await_question();
+		CHECK(gives(again, "more") && flock(again, LOCK_SH | LOCK_NB) && access("/mnt/deleted", F_OK));
+		CHECK(!fstat(deleted, &status) && status.st_mtime == 7 && status.st_mode == (S_IFREG | 0640) && status.st_uid == getuid());
+		CHECK(pread(memory, got, 4, 1 << 30) == 3 && !fstat(memory, &status) && status.st_blocks < 8192 && fcntl(memory, F_GET_SEALS) == F_SEAL_SEAL);
+		CHECK(fcntl(sealed, F_GET_SEALS) == F_SEAL_WRITE && pread(sealed, got, 4, 0) == 4 && !memcmp(got, "seal", 4));
+		sprintf(path, "/proc/self/fd/%d", private);
+		CHECK(linkat(AT_FDCWD, path, AT_FDCWD, "/mnt/private", AT_SYMLINK_FOLLOW));
+		sprintf(path, "/proc/self/fd/%d", linkable);
+		if (count == 3) CHECK(!linkat(AT_FDCWD, path, AT_FDCWD, "/mnt/linked", AT_SYMLINK_FOLLOW) && gives(open("/mnt/linked", O_RDONLY), "link"));
+	}
+}
+
+static void large_memfd(void) {
+	CHECK(!posix_fallocate(memfd_create("large", 0), 0, 5 << 20));
+	FOR_EACH_QUESTION {}
+}
+
+// A child has the same listener, deleted file and FIFO, and the other end of a pair.
+static void shared_with_a_child(void) {
+	int server = listening(SOCK_STREAM, "/mnt/server"), deleted = open("/mnt/deleted", O_CREAT | O_RDWR, 0600), pair[2];
+	CHECK(!unlink("/mnt/deleted") && !mkfifo("/mnt/fifo", 0600) && !socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair));
+	int reader = open("/mnt/fifo", O_RDONLY | O_NONBLOCK);
+	if (!fork()) {
+		int writer = open("/mnt/fifo", O_WRONLY);
+		for (close(pair[0]), close(reader); gives(pair[1], "go"); put(pair[1], "done")) {
+			put(deleted, "x"), put(writer, "y");
+			CHECK(takes_a_client(server, SOCK_STREAM, "/mnt/server"));
+		}
+		_exit(1);
+	}
+	close(pair[1]);
+	for (;;) {
+		put(pair[0], "go");
+		CHECK(ppoll(&(struct pollfd){pair[0], POLLIN}, 1, &long_wait, 0) == 1);
+		await_question();
+		CHECK(gives(pair[0], "done") && gives(reader, "y") && lseek(deleted, 0, SEEK_CUR) == count);
+	}
+}
+
 int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
@@ -123,5 +363,16 @@ int main(int argc, char **argv) {
 	KIND(counting_timer_files);
 	KIND(posix_timers);
 	KIND(due_posix_timers);
+	KIND(unix_listeners);
+	KIND(unix_connections);
+	KIND(unix_datagrams);
+	KIND(udp_sockets);
+	KIND(fast_open);
+	KIND(fifos);
+	KIND(reopened_streams);
+	KIND(nameless_files);
+	KIND(shared_with_a_child);
+	KIND(waiting_unix_client);
+	KIND(large_memfd);
 	abort();
 }

@@ -10,6 +10,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
+#include <sys/un.h>
 
 static void other_handler(int s) {}
 
@@ -37,6 +38,36 @@ static void *settings(void *arg) {
 		model.mask = rand_r(&seed) % 0100, model.blocks = rand_r(&seed) % 2, model.limit = 500 + rand_r(&seed) % 500;
 		model.handles = rand_r(&seed) % 2, model.directory = rand_r(&seed) % 2, model.count = rand_r(&seed) % 3;
 		sprintf(model.name, "%d", rand_r(&seed));
+	}
+}
+
+// Each turn makes a new channel of some type, leaves numbered messages in it for a while, and then reads them.
+static void *channels(void *arg) {
+	struct sockaddr_un name = {AF_UNIX, "\0listener"};
+	struct sockaddr_in6 own = {AF_INET6, htons(7002), 0, IN6ADDR_LOOPBACK_INIT};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), ends[2];
+	sigset_t fired;
+	timer_t timer;
+	sigemptyset(&fired), sigaddset(&fired, SIGRTMIN);
+	MUST(!bind(listener, (void *)&name, sizeof name) && !listen(listener, 1) && !pthread_sigmask(SIG_BLOCK, &fired, 0));
+	MUST(!timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMIN, ._sigev_un._tid = gettid()}, &timer));
+	for (unsigned seed = (long)arg;;) {
+		int type = rand_r(&seed) % 5, count = rand_r(&seed) % 8, closes = rand_r(&seed) % 3 == 0;
+		if (type < 2) MUST(!socketpair(AF_UNIX, type ? SOCK_DGRAM : SOCK_SEQPACKET, 0, ends));
+		if (type == 2) MUST(!connect(ends[1] = socket(AF_UNIX, SOCK_STREAM, 0), (void *)&name, sizeof name) && (ends[0] = accept(listener, 0, 0)) >= 0);
+		if (type == 3) MUST(!bind(ends[0] = socket(AF_INET6, SOCK_DGRAM, 0), (void *)&own, sizeof own));
+		if (type == 3) MUST(!connect(ends[1] = socket(AF_INET6, SOCK_DGRAM, 0), (void *)&own, sizeof own));
+		if (type == 4) MUST((ends[1] = dup(ends[0] = memfd_create("channel", 0))) >= 0);
+		for (long i = 0; i < count; i++) MUST(write(ends[1], &i, sizeof i) == sizeof i);
+		if (closes) close(ends[1]);
+		MUST(!timer_settime(timer, 0, &(struct itimerspec){{}, {0, 1 + rand_r(&seed) % 20000000}}, 0));
+		usleep(rand_r(&seed) % 20000);
+		while (sigwaitinfo(&fired, 0) < 0) {}
+		if (type == 4) MUST(lseek(ends[0], 0, SEEK_CUR) == count * sizeof(long) && !lseek(ends[0], 0, SEEK_SET));
+		for (long i = 0, got; i < count; i++) MUST(read(ends[0], &got, sizeof got) == sizeof got && got == i);
+		MUST(recv(ends[0], &(char){0}, 1, MSG_DONTWAIT) <= 0 && sigtimedwait(&fired, 0, &(struct timespec){}) < 0);
+		close(ends[0]);
+		if (!closes) close(ends[1]);
 	}
 }
 
@@ -108,5 +139,6 @@ static void *echoes(void *arg) {
 int main(int argc, char **argv) {
 	pthread_t t;
 	pthread_create(&t, 0, settings, (void *)(atol(argv[1]) + 3)), pthread_create(&t, 0, echoes, (void *)(atol(argv[1]) + 4));
+	pthread_create(&t, 0, channels, (void *)(atol(argv[1]) + 5));
 	return churn(argc, argv);
 }

@@ -1,0 +1,40 @@
+# A standby's other descriptors
+
+**The problem.** A census of real programs showed that the first engine left MongoDB, MySQL, BIND, HAProxy and most trees to CRIU for one descriptor or timer each. That cost them freezes of 300 ms and more.
+All of these are made in the freeze, since a program has few, and they depend on its files.
+
+## Unread messages
+
+`MSG_PEEK` shows only a socket's first datagram.
+
+| Option | Verdict |
+|---|---|
+| Walk the queue with `SO_PEEK_OFF`, as CRIU does | It changes the source, so a killed mover would leave a program whose peeks move. It also shows an empty datagram only once. |
+| Read the queue and write it back | A killed mover loses data. |
+| Read the buffers in the kernel's memory | **Chosen.** It changes nothing, and gives each Unix message's sender and each UDP packet's headers. Data in pages has no address, so a datagram of over about 3.7 KiB is carried only if it is first, or came in fragments. |
+
+The kernel may check a UDP checksum only as the packet is read, so the source checks it. A damaged datagram is refused, and never made whole.
+
+**A mistake.** `datagrams.Refill` was written for CRIU's mover, all of whose threads are in the task's namespace. From a standby's mover its spare thread sent to the *host's* loopback. The first test showed it. It now enters the socket's own namespace.
+
+## Unix sockets
+
+The standby binds, listens, connects and accepts by itself, so `SO_PEERCRED` is right with no forging. The witness compares it.
+
+Only a bind can make a socket's file, so the copy that came with the task's files is removed first. A datagram socket's `connect` tells whether anything is bound to that copy, and no listener hears of it. If something is, the hosts share the file, and the move goes to CRIU, which can put it aside and back.
+The file then gets its owner, mode and times, and is renamed, linked or removed as its source's was. HAProxy renames its own, and supervisord links.
+
+## UDP
+
+A port that the kernel chose is given up by a disconnect, and one that a bind chose is not. So the copy binds to port 0 with `IP_LOCAL_PORT_RANGE` narrowed to the source's port. The witness passes over that bit, so only the row `udp-sockets` would show it.
+
+## Files without names
+
+A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.
+
+## Declarations
+
+| Member | Why it is not compared |
+|---|---|
+| A connection's `fastopen_connect` | An accepted socket inherits it, as MinIO's do. Setting it before a restore's `connect` would leave a request behind that no other socket has. It shapes only a handshake. |
+| A second opening of the runtime's pipe, as for `/dev/stdout` | It is compared as the runtime's own descriptors are. |
