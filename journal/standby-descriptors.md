@@ -32,6 +32,18 @@ A port that the kernel chose is given up by a disconnect, and one that a bind ch
 
 A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.
 
+## inotify
+
+The kernel knows a watched file only as an inode. Its path comes from a handle, or on an overlay from a search, which is made once in the rounds. The copy gets its watches last, so it hears nothing of its own making.
+[A change in between](bugs/move-hides-the-freezes-file-events.md) is looked for from both ends.
+
+| Change | Found by |
+|---|---|
+| To the source's files, or to shared ones, from the stop | The source's own watch. It is asked after the files have been sent, and every millisecond until the release. |
+| To the target's copy, after it has arrived | The search by times that CRIU's moves use |
+
+To set the copy's watches in the rounds was the other way. They would hear the files arriving, and nothing in a queue says which events came after the last of those, so it gains nothing.
+
 ## Declarations
 
 | Member | Why it is not compared |

@@ -27,3 +27,5 @@ For an inode that is the source's too, the gap begins at that time. For any othe
 - Opens and reads. A task that watches for those is not searched at all, since it would hear the search.
 - Changes to a tmpfs or a layer that was copied, whose times the restore sets, or to a server's files, whose times are by another clock.
 - A change to a copy in the same tick of the clock as the last round, before Linux 6.13, and anything that only fanotify watches.
+
+**With a standby** the first option is built, since a source is now watched until its release for late signals anyway. A standby refuses a socket on shared storage, so the source hears little of the restore. That closes the first case above for such moves, unless the target finishes and is released between two looks, which are a millisecond apart. A task that watches for opens or reads is refused. Changes to the target's own copy are as before.

@@ -111,8 +111,8 @@ var processChanges = []change{
 	{"EPOLLET", aWatch, `p.modify(r, select.EPOLLIN | select.EPOLLET)`, "fd[5].watch[3].event.events"},
 	{"a watch's data", aWatch, `call(233, 5, 3, r, struct.pack("=IQ", 1, 1 << 63))`, "fd[5].watch[3].event.data"},
 	{"a watch on another file", aWatch + `; q, _ = os.pipe(); k = os.dup(r)`, `swap(r, q)`, "fd[5].watch[3].ffd.file"},
-	{"inotify", "", `call(294, 0)`, "fd[3].object"},
-	{"a memfd", "", `os.memfd_create("m")`, "fd[3].path"},
+	{"inotify's mask", `i = call(294, 0); call(254, i, b".", 2)`, `call(254, i, b".", 4)`, "fd[3].object.watches.fsn_mark.mask"},
+	{"a memfd's size", `m = os.memfd_create("m")`, `os.truncate(m, 1)`, "fd[3].object.i_size"},
 	{"a pidfd", "", `os.pidfd_open(1)`, "fd[3].object"},
 	{"netlink", "", `s = socket(AF_NETLINK, SOCK_RAW)`, "fd[3].object.sk"},
 

@@ -140,7 +140,7 @@ func tables() []*table {
 		&credTable, &ownerCredTable, &keyringTable, &userNamespaceTable, &landlockTable, &selinuxTable, &apparmorTaskTable, &seccompTable,
 		&mmTable, &areaTable, &mappedFileTable, &signalTable, &sighandTable, &sigpendingTable, &hrtimerTable, &posixTimerTable,
 		&fsTable, &filesTable, &descriptorTable, &givenTable, &inodeTable, &namelessTable, &ownerTable, &lockTable,
-		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable,
+		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable, &inotifyTable, &inotifyWatchTable,
 		&socketTable, &sockTable, &reuseportTable, &inetTable, &ipv6Table, &connectionTable, &tcpTable, &tcp6Table,
 		&connectedTable, &connected6Table, &endedTable, &ended6Table,
 		&udpTable, &udp6Table, &unixTable,

@@ -166,7 +166,7 @@ func descriptorObject(s scope) link {
 	nameless := s.layout(namelessTable.name)
 	anonymous := map[string]*layout{
 		"[eventfd]": s.layout("eventfd_ctx"), "[eventpoll]": s.layout("eventpoll"),
-		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"),
+		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"), "inotify": s.layout(inotifyTable.name),
 	}
 	return link{children: func(w *walker, o object) {
 		address := private.in(o.raw)

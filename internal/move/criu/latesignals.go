@@ -19,8 +19,10 @@ import (
 // After the release that is too late. See journal/bugs/late-signals.md.
 type signalWatch struct {
 	processes []*watchedProcess
-	cancel    context.CancelFunc
-	ended     chan struct{}
+	// departures are the standbys', whose watches on files are looked at too. One hears what its copy was made too late for.
+	departures departures
+	cancel     context.CancelFunc
+	ended      chan struct{}
 }
 
 type watchedProcess struct {
@@ -38,7 +40,7 @@ func (p *Pipeline) watchSignals(t mover.Task) (err error) {
 	if p.KeepHere == nil {
 		return nil
 	}
-	w := &signalWatch{ended: make(chan struct{})}
+	w := &signalWatch{departures: p.departures, ended: make(chan struct{})}
 	for _, tree := range p.trees {
 		if err := tree.eachProcess(w.add); err != nil {
 			return err
@@ -69,7 +71,7 @@ func (w *signalWatch) await(ctx context.Context) bool {
 	const restPerProcess, ageShare = 250 * time.Microsecond, 1000
 	rest := max(time.Millisecond, time.Duration(len(w.processes))*restPerProcess)
 	for began := time.Now(); wait.For(ctx, rest+time.Since(began)/ageShare); {
-		if len(w.late()) > 0 {
+		if len(w.late()) > 0 || w.departures.haveFileEvents() {
 			return true
 		}
 	}

@@ -91,7 +91,7 @@ func (f *openFile) readWatched(d descriptor) error {
 	mounts, unread := mountinfo.GetMounts(nil)
 	for _, m := range marks {
 		var paths [][]byte
-		m.eachLink("", mounts, func(link string) {
+		m.EachLink("", mounts, func(link string) {
 			if path, _ := os.Readlink(link); sameFile(path, link) { // or that mount does not show it
 				paths = append(paths, []byte(path))
 			}

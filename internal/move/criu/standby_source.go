@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -168,7 +169,17 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	shared.Go(func() error { return p.sendOutskirts(t, out) })
 	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))
 	refusal := own.Wait()
-	return cmp.Or(shared.Wait(), mover.Fallback(refusal))
+	if err := cmp.Or(shared.Wait(), mover.Fallback(refusal)); err != nil {
+		return err
+	}
+	if p.departures.haveFileEvents() { // The files that were sent may have that change, and the copy would never hear of it.
+		return mover.Obstacle{Reason: "files that the task watches changed while it was frozen", Remedy: "try again", Passing: true}
+	}
+	return nil
+}
+
+func (all departures) haveFileEvents() bool {
+	return slices.ContainsFunc(all, func(d *standbyDeparture) bool { return d.source != nil && d.source.HasFileEvents() })
 }
 
 func stamped(event string, job func() error) func() error {
@@ -187,7 +198,8 @@ func (p *Pipeline) departureOf(tree *Tree) *standbyDeparture {
 	panic("criu: no departure has the tree " + tree.Name)
 }
 
-// stop lets the process run on for a moment whenever it is caught in the midst of SQLite's use of a file's numbers.
+// stop lets the task run on for a moment whenever it is caught with unread events of files, or in the midst of SQLite's use of a
+// file's numbers.
 func (d *standbyDeparture) stop(tree *Tree) error {
 	const tries, pause = 50, 200 * time.Microsecond
 	for try := 1; ; try++ {
@@ -197,12 +209,12 @@ func (d *standbyDeparture) stop(tree *Tree) error {
 		if err := tree.settleAs(d.source.Stopped()); err != nil {
 			return err
 		}
-		if tree.databases == nil {
-			return nil
+		var err error
+		if tree.databases != nil {
+			err = tree.databases.update(*tree, true)
 		}
-		err := tree.databases.update(*tree, true)
 		_, unconnected := errors.AsType[mover.Obstacle](err)
-		if try == tries || !unconnected && !errors.Is(err, sqlite.ErrBusy) {
+		if try == tries || !unconnected && !errors.Is(err, sqlite.ErrBusy) && !d.source.AwaitsFileEvents() {
 			return err
 		}
 		d.source.Thaw()

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/watches"
 )
 
 // watchedSettings tell CRIU the paths of the files that a container watches in its root, which is at dir. An overlay gives
@@ -23,14 +25,14 @@ func watchedSettings(tree Tree, dir string) (string, error) {
 		}
 		marks, err := d.readMarks()
 		for _, m := range marks {
-			if m.device == root.Dev {
-				wanted[m.number] = true
+			if m.Device == root.Dev {
+				wanted[m.Inode] = true
 			}
 		}
 		return err
 	})
 	var settings strings.Builder
-	findInodes(dir, wanted, func(path string, _ bool) { // a file that is missed fails the dump
+	watches.FindInodes(dir, wanted, func(path string, _ bool) { // a file that is missed fails the dump
 		if !strings.ContainsAny(path, "\"\\\n") {
 			fmt.Fprintf(&settings, "irmap-scan-path \"%s\"\n", filepath.Join("/", path[len(dir):]))
 		}

@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/watches"
 )
 
 // CRIU drops the unread events of a watch on files, so those abort a move. But the dump opens the task's files, and events
 // cannot be peeked at. So a watch that sees the dump is checked before it, and any other after it.
-
-// dumpEvents have the same values for fanotify.
-const dumpEvents = unix.IN_OPEN | unix.IN_ACCESS | unix.IN_CLOSE_NOWRITE
 
 const inotifyName = "anon_inode:inotify"
 
@@ -85,7 +84,7 @@ func seesDump(watch int) (bool, error) {
 	info, err := os.ReadFile("/proc/self/fdinfo/" + strconv.Itoa(watch))
 	for field := range strings.FieldsSeq(string(info)) {
 		if text, ok := strings.CutPrefix(field, "mask:"); ok {
-			if mask, err := strconv.ParseUint(text, 16, 64); err != nil || mask&dumpEvents != 0 {
+			if mask, err := strconv.ParseUint(text, 16, 64); err != nil || mask&watches.LookingEvents != 0 {
 				return err == nil, err
 			}
 		}

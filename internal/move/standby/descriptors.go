@@ -90,6 +90,7 @@ var fileTypes = []struct {
 	{"connection", claimsConnection, func() openFile { return new(connection) }},
 	{"UDP socket", claimsUDP, func() openFile { return new(udpSocket) }},
 	{"Unix socket", claimsUnix, func() openFile { return new(unixSocket) }},
+	{"inotify", claimsFileWatcher, func() openFile { return new(fileWatcher) }},
 	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
 }
 

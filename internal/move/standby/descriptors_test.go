@@ -42,6 +42,8 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "reopened-streams", user: root},
 		{kind: "nameless-files", user: nobody},
 		{kind: "shared-with-a-child", user: nobody},
+		{kind: "file-watches", user: nobody},
+		{"unread-file-event", root, "yet to read of changes"},
 		{"waiting-unix-client", root, "a connection that waits"},
 		{"large-memfd", root, "has over 4 MiB"},
 	} {
@@ -60,4 +62,20 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFrozenSourceHearsOfChangesUntilTheRelease(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "descriptors"), "file-watches")
+	k.expectKept()
+	k.abort, k.target.AwaitFiles = true, sync.OnceValue(c.copyEveryType)
+	k.beforeRelease = func(int) {
+		if k.tree.HasFileEvents() {
+			t.Error("the source has heard its own move")
+		}
+		check(os.Remove(c.oldVolume + "/once"))
+		if !k.tree.HasFileEvents() {
+			t.Error("the source has not heard a removal")
+		}
+	}
+	k.mustMove()
 }

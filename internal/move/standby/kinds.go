@@ -88,6 +88,7 @@ func newKinds() []namedKind {
 		{"first thread", new(leaderKind)},
 		{"ids", ofTree{treeKind: new(nextIDKind)}},
 		{"children", new(orphanKind)},
+		{"watches on files", ofTree{treeKind: fileWatchKind{}}},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"alarms", new(alarmKind)},
 		{"POSIX timers", new(timerKind)}, // Their signals come last, since an earlier one would swallow another sender's.

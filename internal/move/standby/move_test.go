@@ -66,7 +66,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{"seccomp", "0", "Seccomp"},
 		{kind: "posix-timer", shows: "0"},
 		{kind: "alarm", shows: "0"},
-		{"inotify", "0", "inotify"},
+		{kind: "inotify", shows: "0"},
 		{kind: "child", shows: "0"},
 		{"shared-memory", "0", "no path leads to /dev/zero"},
 		{kind: "deleted-file", shows: "0"},

@@ -18,12 +18,16 @@ const deletedMark = " (deleted)"
 
 // inRoot calls f with a link to what a path names for a process. No symbolic link leads out of that process's root.
 func inRoot(pid int, path string, f func(link string) error) error {
+	return openInRoot(pid, path, 0, f)
+}
+
+func openInRoot(pid int, path string, flags uint64, f func(link string) error) error {
 	root, err := unix.Open(procPath(pid, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)
 	}
 	defer closeDescriptor(root)
-	fd, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
+	fd, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC | flags, Resolve: unix.RESOLVE_IN_ROOT})
 	if err != nil {
 		return refuse("no path leads to %s: %v", path, err)
 	}
@@ -63,6 +67,7 @@ func (a *attributes) set(link string) error {
 
 // changeDirectoryOf calls f with a link to the directory that has a path, and then gives that its time of change back.
 func (t *Standby) changeDirectoryOf(path string, f func(dir string) error) error {
+	t.tree.changedDirectories.Store(filepath.Dir(path), true)
 	return inRoot(t.pid, filepath.Dir(path), func(dir string) error {
 		var before unix.Stat_t
 		if err := unix.Stat(dir, &before); err != nil {

@@ -78,7 +78,9 @@ type task struct {
 	// whileStopped comes between the source's stop and the hold on its packets.
 	whileStopped func()
 	abort        bool
-	lastFreeze   time.Duration
+	// tree is the source of the latest move.
+	tree       *SourceTree
+	lastFreeze time.Duration
 }
 
 func needRoot(t testing.TB) {
@@ -279,6 +281,7 @@ func (k *task) move() error {
 	}
 	source, err := k.engine.NewSource(k.pid, stream, k.source)
 	if err == nil {
+		k.tree = source
 		defer source.Close()
 		err = source.Converge(k.Context())
 	}

@@ -77,6 +77,10 @@ type Source struct {
 	// stoppedAt is later than any reading that the frozen process has made.
 	stoppedAt Clocks
 
+	// watchedPaths has "" for an inode that has been sought in vain. watchers are the inotify descriptors that rounds have met.
+	watchedPaths map[watchedInode]string
+	watchers     map[int]bool
+
 	// The rest is this round's, and is left by each kind for the later ones.
 	frozen      bool
 	observation *observation

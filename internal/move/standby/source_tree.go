@@ -40,7 +40,8 @@ type SourceTree struct {
 	failingSince map[processKey]time.Time
 	observer     observer
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
-	looks chan struct{}
+	looks      chan struct{}
+	fileEvents fileEvents
 
 	// The rest is this round's. unborn are the processes that the target lacks.
 	frozen          bool
@@ -319,6 +320,7 @@ func (tree *SourceTree) Stopped() (pids []int) {
 
 // Thaw undoes Stop.
 func (tree *SourceTree) Thaw() {
+	tree.fileEvents.close()
 	tree.lineage.thaw()
 	tree.stopped = nil
 }
@@ -361,6 +363,7 @@ func (tree *SourceTree) Kill() (failure error) {
 
 // Close ends the move. A task that has not been killed runs on as it was.
 func (tree *SourceTree) Close() {
+	tree.fileEvents.close()
 	tree.lineage.close()
 	tree.stopped = nil
 	for _, s := range tree.all {

@@ -71,16 +71,18 @@ type Standby struct {
 	connections, changed map[int]bool
 
 	// The rest is what the source is like, as each kind has left it for the later ones.
-	frozen      bool
-	ownPID      int
-	process     processState
-	threads     map[int]*standbyThread
-	rseqs       rseqAreas
-	areas       []area
-	mapped      targetFiles
-	keys        protectionKeys
-	handlers    *[64]signalAction
-	descriptors *descriptorReceiver
+	frozen         bool
+	ownPID         int
+	process        processState
+	threads        map[int]*standbyThread
+	rseqs          rseqAreas
+	areas          []area
+	mapped         targetFiles
+	keys           protectionKeys
+	handlers       *[64]signalAction
+	descriptors    *descriptorReceiver
+	watchers       []emptyWatcher
+	filesArrivedAt time.Time
 	// snapshot is the witness's last.
 	snapshot *kernelstate.Snapshot
 }
@@ -203,6 +205,7 @@ func (t *Standby) release() (failure error) {
 func (t *Standby) close() {
 	_ = t.memory.Close() // It may never have been opened.
 	closeDescriptor(t.pidfd)
+	t.closeWatchers()
 	if t.stub != nil {
 		t.stub.close()
 	}

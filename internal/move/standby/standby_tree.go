@@ -31,6 +31,8 @@ type StandbyTree struct {
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks  chan struct{}
 	frozen bool
+	// changedDirectories has the paths of those in which a standby has made a name.
+	changedDirectories sync.Map
 	// decision takes whether to release it, and outcome gives the result.
 	decision chan bool
 	outcome  chan error

@@ -5,6 +5,7 @@
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <stddef.h>
+#include <sys/inotify.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -333,6 +334,33 @@ static void large_memfd(void) {
 	FOR_EACH_QUESTION {}
 }
 
+static int hears(int fd, int number, int mask) {
+	struct { struct inotify_event event; char name[16]; } got;
+	return read(fd, &got, sizeof got) > 0 && got.event.wd == number && got.event.mask == mask;
+}
+
+// It must not hear its socket and its deleted file being made again.
+static void file_watches(void) {
+	int watcher = inotify_init1(IN_NONBLOCK), unused = inotify_init();
+	listening(SOCK_STREAM, "/mnt/socket");
+	CHECK(open("/mnt/gone", O_CREAT | O_RDWR, 0600) >= 0 && !unlink("/mnt/gone") && !mknod("/mnt/file", 0600, 0) && !mknod("/mnt/once", 0600, 0));
+	CHECK(!symlink("file", "/mnt/link") && !inotify_rm_watch(watcher, inotify_add_watch(watcher, "/mnt/file", IN_MODIFY)) && hears(watcher, 1, IN_IGNORED));
+	int dir = inotify_add_watch(watcher, "/mnt", IN_CREATE | IN_DELETE), file = inotify_add_watch(watcher, "/mnt/file", IN_MODIFY | IN_CLOSE_WRITE);
+	int once = inotify_add_watch(watcher, "/mnt/once", IN_ATTRIB | IN_ONESHOT), link = inotify_add_watch(watcher, "/mnt/link", IN_ATTRIB | IN_DONT_FOLLOW);
+	FOR_EACH_QUESTION {
+		CHECK(!events(watcher) && !mkdir("/mnt/new", 0700) && hears(watcher, dir, IN_CREATE | IN_ISDIR));
+		CHECK(!rmdir("/mnt/new") && hears(watcher, dir, IN_DELETE | IN_ISDIR) && !truncate("/mnt/file", count) && hears(watcher, file, IN_MODIFY));
+		CHECK(!utimensat(0, "/mnt/link", 0, AT_SYMLINK_NOFOLLOW) && hears(watcher, link, IN_ATTRIB));
+		if (count == 3) CHECK(inotify_add_watch(watcher, "/", IN_MOVE_SELF) == link + 1 && !chmod("/mnt/once", 0) && hears(watcher, once, IN_ATTRIB));
+	}
+}
+
+static void unread_file_event(void) {
+	int watcher = inotify_init();
+	CHECK(inotify_add_watch(watcher, "/mnt", IN_ATTRIB) > 0 && !utimensat(0, "/mnt", 0, 0));
+	FOR_EACH_QUESTION CHECK(events(watcher));
+}
+
 // A child has the same listener, deleted file and FIFO, and the other end of a pair.
 static void shared_with_a_child(void) {
 	int server = listening(SOCK_STREAM, "/mnt/server"), deleted = open("/mnt/deleted", O_CREAT | O_RDWR, 0600), pair[2];
@@ -374,5 +402,7 @@ int main(int argc, char **argv) {
 	KIND(shared_with_a_child);
 	KIND(waiting_unix_client);
 	KIND(large_memfd);
+	KIND(file_watches);
+	KIND(unread_file_event);
 	abort();
 }
