@@ -64,7 +64,6 @@ func (p *namedPipe) open(table *descriptorTable, d *descriptor) int {
 	if lends {
 		s.add(unix.SYS_CLOSE, uint64(table.lowest(0)))
 	}
-	s.expect(p.End.Size, unix.SYS_FCNTL, uint64(fd), unix.F_SETPIPE_SZ, uint64(p.End.Size))
 	return fd
 }
 

@@ -117,14 +117,24 @@ func (p *pipeEnd) open(table *descriptorTable, d *descriptor) int {
 			twin = end.FD
 		}
 	}
-	got := table.createPair(int(d.Flags&unix.O_WRONLY), twin, unix.SYS_PIPE)
-	table.stub.expect(p.Size, unix.SYS_FCNTL, uint64(got), unix.F_SETPIPE_SZ, uint64(p.Size))
-	return got
+	return table.createPair(int(d.Flags&unix.O_WRONLY), twin, unix.SYS_PIPE)
+}
+
+// resize is the mover's to do. A user who has over a thousand pipes on a host gets small ones, and may not enlarge them.
+func (p *pipeEnd) resize(own int) error {
+	size, err := unix.FcntlInt(uintptr(own), unix.F_GETPIPE_SZ, 0)
+	if err == nil && size != p.Size {
+		_, err = unix.FcntlInt(uintptr(own), unix.F_SETPIPE_SZ, p.Size)
+	}
+	if err != nil {
+		return refuse("a pipe cannot have room for %d bytes: %v", p.Size, err)
+	}
+	return nil
 }
 
 func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
-	if len(p.Data) == 0 {
-		return nil
+	if err := borrow(t.pidfd, d.FD, p.resize); err != nil || len(p.Data) == 0 {
+		return err
 	}
 	own, err := unix.Open(procPath(t.pid, "fd/%d", d.FD), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
