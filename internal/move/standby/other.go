@@ -53,3 +53,5 @@ func (*StandbyTree) Release() error    { return errProcessor }
 func (*StandbyTree) Discard() error    { return errProcessor }
 
 func (Identity) ClockOffsets() (string, error) { return "", errProcessor }
+func (*SourceTree) HasFileEvents() bool        { return false }
+func (*SourceTree) AwaitsFileEvents() bool     { return false }
