@@ -321,7 +321,7 @@ bugs:
   - name: move-changes-the-time-of-a-listeners-file
     kind: other promise
     text: >-
-      After a live move, the file of a bound Unix socket has the time of the move as its modification time.
+      After a live move by CRIU, the file of a bound Unix socket has the time of the move as its modification time.
     scripts: [move-changes-the-time-of-a-listeners-file]
   - name: exec-doubles-an-interrupt
     kind: other promise
