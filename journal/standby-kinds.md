@@ -10,6 +10,8 @@
 
 At first only an open file that was locked at the move was joined again, since release 0.6 refuses traits that it does not know. So a lock that was first taken *after* a move by CRIU still ended with its descriptor. Now every mapping that shares its open file with a descriptor is joined (`criu/joined.go`), and only a cluster of version 0.6 keeps the old rule. That costs a SQLite server one more visit in the freeze, which was not timed. A standby does the same in its freeze.
 
+**A wrong guess:** that every mapping could be joined. Each process then got its own copy of the written pages of a private mapping, and a test's forked workers swelled from 54 to 176 MiB. In a task of several processes such a mapping is again joined only if it is locked. That much of the bug stays open.
+
 **A file lost `POSIX_FADV_RANDOM`.** That, `SEQUENTIAL` and `NOREUSE` are carried. They change only speed, so they travel in a field that 0.6 passes over. An overlay keeps them in its lower file, which is not read, so there they are still lost.
 
 ## A container's own credentials

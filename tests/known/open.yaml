@@ -83,6 +83,12 @@ bugs:
       A signal that is sent to a task's process id late in a freeze, as by `kill` or plain runc, is lost. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
+  - name: criu-parts-a-mapping-from-its-descriptor
+    kind: wrong answer
+    text: >-
+      CRIU moves a task of several processes that has written to a private mapping of an open file. An `flock` or an OFD lock that is first taken on that file afterwards ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
+    tests:
+      - {package: tests/memory, name: TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

@@ -82,3 +82,7 @@ func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
 	}
 	known.Fails(t, "node-that-has-served-millions-never-moves-live", err)
 }
+
+func TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove(t *testing.T) {
+	newKeeper(t, "familys_late_flock").expectLost("criu-parts-a-mapping-from-its-descriptor")
+}

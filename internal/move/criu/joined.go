@@ -54,12 +54,18 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	children, err := childrenOf(s.view.tree.Root)
+	if err != nil {
+		return nil, err
+	}
 	for _, m := range mappings {
 		holder, isJoined := holders[m.File]
 		if !isJoined {
 			continue
 		}
-		if s.view.tree.oldTarget { // Release 0.6 refuses the trait, which is right only if it would drop a lock.
+		// Release 0.6 refuses the trait, and forked processes would each get a copy of the written pages that they share. Either is
+		// worth it only for a lock that is already held.
+		if s.view.tree.oldTarget || len(children) > 0 && !m.Shared && m.HasOwnPages {
 			locks, err := s.hidden().FileAt(m.File).Locks()
 			if err != nil {
 				return nil, err

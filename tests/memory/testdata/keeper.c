@@ -280,6 +280,15 @@ static int late_flock(void) {
 	return flock(other, LOCK_SH | LOCK_NB);
 }
 
+static int familys_late_flock(void) {
+	if (!fork()) rest();
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR);
+	*(volatile char *)mmap(0, 4096, RW, MAP_PRIVATE, fd, 0) = 1;
+	await_move();
+	if (flock(fd, LOCK_EX) || close(fd)) abort();
+	return flock(other, LOCK_SH | LOCK_NB);
+}
+
 static int robust_mutex(void) {
 	int fd = open("/run/mutex", O_RDWR | O_CREAT, 0600); // Both copies share it.
 	if (ftruncate(fd, 4096)) abort();
@@ -1033,6 +1042,7 @@ int main(int count, char **words) {
 	HABIT(range_outlasts_close);
 	HABIT(private_flock);
 	HABIT(late_flock);
+	HABIT(familys_late_flock);
 	HABIT(robust_mutex);
 	HABIT(asynchronous_poll);
 	HABIT(childs_mapping_keeps_flock);
