@@ -106,6 +106,34 @@ func TestACopyIsRemovedOnlyIfAnotherCertainlyHasItsFiles(t *testing.T) {
 	}
 }
 
+// A slowDiscarder calls a function in the midst of its Discard.
+type slowDiscarder struct {
+	mover.Mover
+	meanwhile func()
+}
+
+func (d slowDiscarder) Discard(context.Context, mover.Task) error {
+	d.meanwhile()
+	return nil
+}
+
+func TestACopyIsNotRemovedWhileItsMoverHoldsItsFiles(t *testing.T) {
+	f := new(fake)
+	m := newTestMover(t, f)
+	m.Inner = slowDiscarder{meanwhile: func() {
+		must(0, m.sweep(t.Context()))
+		if f.removed {
+			t.Error("a sweep has removed it")
+		}
+	}}
+	web := transit.Container{Ref: transit.Ref{Engine: transit.Podman, ID: t.TempDir()}}
+	must(0, m.notes.Save(&transit.Note{Token: "t", Task: 1, Machine: m.Machine.Dir(), Stage: transit.Arriving, Current: true, Containers: []transit.Container{web}}))
+	must(0, m.Discard(t.Context(), mover.Task{Token: "t", Fate: mover.Abandoned}))
+	if !f.removed {
+		t.Error("it is still there")
+	}
+}
+
 func TestNoMoveBeginsUntilAColdOneIsUndone(t *testing.T) {
 	m, task := newTestMover(t, new(fake)), mover.Task{ID: 1, Token: "t", Container: "web"}
 	web := transit.Container{Ref: transit.Ref{Engine: transit.Podman, ID: "web"}}

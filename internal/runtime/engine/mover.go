@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"sync"
 	"time"
 
 	"perch.example/perch/addr"
@@ -64,6 +65,8 @@ type Mover struct {
 	due    chan struct{} // asks for a sweep, and has room for one
 
 	laggards containerd.Laggards
+	// discarding has the tokens of the copies whose inner movers may still hold their files.
+	discarding sync.Map
 }
 
 // NewMover returns a mover, whose Tend must run.
@@ -396,8 +399,10 @@ func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	}
 	defer m.poke()
 	wasArriving := n.Stage == transit.Arriving
+	m.discarding.Store(t.Token, true)
 	err = m.endMove(ctx, n, stageAfter(n.Stage, t))
 	err = errors.Join(err, m.Inner.Discard(ctx, t))
+	m.discarding.Delete(t.Token)
 	if err == nil && wasArriving && n.Stage == transit.Gone {
 		m.removeSoon(ctx, n)
 	}

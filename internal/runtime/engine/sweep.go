@@ -129,6 +129,9 @@ func (m *Mover) advance(ctx context.Context, turn *turn, n *transit.Note) error 
 	case n.Moving():
 		return nil
 	case n.Stage == transit.Gone:
+		if _, early := m.discarding.Load(n.Token); early { // The mover would pass for another user of the volumes, which would stay.
+			return nil
+		}
 		return m.remove(ctx, turn, n)
 	case n.Stage == transit.Staying || n.Stage == transit.Restarting:
 		return m.settle(ctx, engine, n)
