@@ -67,6 +67,12 @@ To show that a descriptor is not SQLite's takes all of the process's private mem
 | Find the list of records by its symbol | It is static, and most builds are stripped. |
 | Step a thread out of the comparison with ptrace | A supervisor that was killed then would leave the only copy to die of `SIGTRAP`. |
 
+## Another VFS
+
+Chromium's GPU process keeps a cache in SQLite through a VFS of its own, which is given descriptors and never asks for their numbers. Such a file has the header and no Unix connection, so it was refused.
+Now a file that only its header gives away is refused only if the process's memory holds its pair of numbers, outside an answer of `stat`. Any layout of the Unix VFS must hold that pair. A stale copy only causes a refusal.
+To trust the lack of `O_NOFOLLOW` instead was tried first, and left Chromium refused: its code passed for that of an old version.
+
 ## What is not proved
 
 If a later version moves those fields, its databases are refused, unless they are unlocked, and empty or encrypted.

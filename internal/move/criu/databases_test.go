@@ -30,6 +30,9 @@ func stoppedPython(t *testing.T, code string) Tree {
 
 func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 	const refused = -1
+	// noteID keeps a file's numbers, as a version of SQLite with unknown structures would.
+	const noteID = "import struct; s = os.fstat(f.fileno()); note = struct.pack('4Q', s.st_dev, s.st_ino, 0, 0)"
+	const byHand = "import sqlite3; f = open('db', 'w+b', 0); f.write(b'SQLite format 3'.ljust(512, bytes(1))); "
 	for code, want := range map[string]int{
 		withDatabase: 1,
 		withLog:      1,
@@ -53,11 +56,13 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 		withDatabase + "db.close(); import tempfile; f = tempfile.NamedTemporaryFile(dir='.')":                       0,
 		"import sqlite3; db = sqlite3.connect(':memory:'); f = open('empty', 'w+'); g = open('/proc/self/stat')":     0,
 		"import sqlite3; f = os.open('lock', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW); fcntl.flock(f, fcntl.LOCK_EX)": 0,
+		byHand + "os.fstat(f.fileno())":                                                                              0,
 		"import sqlite3; f = os.open('pages', os.O_RDWR | os.O_CREAT); os.write(f, b'x' * 4096); fcntl.lockf(f, 2)":  0,
 
 		withDatabase + "db.close(); f = os.open('db', os.O_RDWR | os.O_NOFOLLOW)": refused,
-		withDatabase + "db.close(); plain = open('db', 'r+b')":                    refused,
-		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)":  refused,
+		withDatabase + "db.close(); f = open('db', 'r+b'); " + noteID:             refused,
+		byHand + noteID: refused,
+		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)": refused,
 	} {
 		tree := stoppedPython(t, code)
 		found, err := readDatabases(tree)
