@@ -22,7 +22,7 @@ func newHolder(t *testing.T, engine client.Engine, kinds []string, flags ...stri
 	}
 	id := s.a.attach()
 	s.a.ctrRun("web", append([]string{"/shared/holder"}, kinds...), append(flags, "--mount", "type=bind,options=rbind,dst=/shared,src="+shared)...)
-	v := &traveller{site: s, id: id, at: s.a, sh: s.dial(id, 7)}
+	v := &traveller{site: s, id: id, at: s.a, sh: s.dial(id, 7007)}
 	v.expectKept("at its start")
 	return v
 }
@@ -55,5 +55,41 @@ func TestEachEngineCarriesWhatOrdinaryProgramsHave(t *testing.T) {
 			v.a.awaitEmpty()
 			v.moveHolder(engine)
 		})
+	}
+}
+
+// CRIU cannot carry it without CAP_SYS_RESOURCE, which must not stop a standby.
+func TestAStandbyCarriesAContainerThatIsNotRoots(t *testing.T) {
+	newHolder(t, client.Standby, nil, "--user", "1000:1000").moveHolder(client.Standby)
+}
+
+func TestAWatchOnASymbolicLinkStopsCRIU(t *testing.T) {
+	v := newHolder(t, client.CRIU, []string{"watched_link"})
+	v.refused(v.moveFirmly(v.id, v.b), "symbolic link /link")
+	v.expectKept("after the refusal")
+}
+
+func TestAContainerKeepsItsTerminalAndItsZombies(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun("--tty")
+	sh := s.dial(id, 7)
+	sh.do("busybox stty -F /dev/console rows 31 cols 97 -echo intr ^G; sh -c '(exit 200) & exec sleep 3600' </dev/null >/dev/null 2>&1 & :", "")
+	hasZombie := func(m *machine) bool {
+		return m.run("sh", "-c", `cat /proc/[0-9]*/stat 2>/dev/null | awk '$3 == "Z" && $NF == 200 * 256'`) != ""
+	}
+	s.eventually("the child has ended", func() bool { return hasZombie(s.a) })
+	const look = `$(busybox stty -F /dev/console -g; busybox stty -F /dev/console size; awk '{print $7, $8}' /proc/1/stat)`
+	before := sh.ask(look)
+	s.b.killAt("criu: post-setup-namespaces") // The stand-in is then left waiting for the terminal.
+	s.aborted(s.moveFirmly(id, s.b))
+	s.b.awaitEmpty()
+	for _, to := range []*machine{s.b, s.a} {
+		s.move(id, to)
+		s.equal("its terminal", sh.do("echo on "+to.name+" >/proc/1/fd/1", look), before)
+		if !hasZombie(to) {
+			t.Error("its zombie has lost its exit code")
+		}
+		to.prints("on "+to.name, "podman", "logs", "web")
+		s.other(to).awaitEmpty()
 	}
 }

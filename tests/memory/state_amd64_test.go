@@ -49,6 +49,7 @@ func TestStateIsCarried(t *testing.T) {
 		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
 		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads robust_mutex
+		failed_children continued_child numa_policies login_keyring
 		late_flock written_private_flock alarm_beside_timer timers_of_one_signal`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
@@ -76,7 +77,8 @@ func TestFilesThatCRIUMakesAnewAreAsTheyWere(t *testing.T) {
 }
 
 func TestWhatAMoveHasReplacedMovesAgain(t *testing.T) {
-	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring"} {
+	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring",
+		"login_keyring", "relinked_socket", "waiting_reader"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {

@@ -29,8 +29,12 @@ type Thread struct {
 	Session, ParentSession int
 	// Landlocked says that it is in a Landlock domain, and DeniesWriteExecute that it has set PR_SET_MDWE.
 	Landlocked, DeniesWriteExecute bool
-	// MemorySetting names the call by which it has asked for something of all its future memory, if it has.
-	MemorySetting string
+	// MemorySetting names the call by which it has asked for something of all its future memory, if it has. HasMemoryPolicy
+	// is for set_mempolicy.
+	MemorySetting   string
+	HasMemoryPolicy bool
+	// Continued says that its process has been continued, and that the parent has yet to collect that news.
+	Continued bool
 	// Stopped says that job control has stopped its process, or begun to. StopSignal is the one that last did.
 	Stopped    bool
 	StopSignal int
@@ -80,12 +84,13 @@ func (t Thread) InVfork() (bool, error) {
 
 // A Probe looks at the threads of one network namespace at a time.
 type Probe struct {
-	iterator *link.Iter
-	network  *ebpf.Map // has the namespace's inode, for the iterator to read
-	reader   peek.Reader
-	ways     map[*member][]peek.Field
-	taskSize uint64
-	landlock int // the word of record.Security that holds the domain, or -1 if the kernel has no Landlock
+	iterator  *link.Iter
+	network   *ebpf.Map // has the namespace's inode, for the iterator to read
+	reader    peek.Reader
+	ways      map[*member][]peek.Field
+	taskSize  uint64
+	nodeWords int // of a mask of NUMA nodes
+	landlock  int // the word of record.Security that holds the domain, or -1 if the kernel has no Landlock
 }
 
 // NewProbe takes the inode of a network namespace. It needs CAP_BPF, CAP_PERFMON and a kernel with BTF.
@@ -102,6 +107,7 @@ func NewProbe(network uint32) (*Probe, error) {
 		return nil, errors.Join(err, chosen.Close())
 	}
 	p := &Probe{iterator: iterator, network: chosen, ways: b.findMembers(), taskSize: uint64(b.Size("task_struct"))}
+	p.nodeWords = b.MemberSize("mempolicy", "nodes") / 8
 	if p.reader, err = peek.NewReader(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -125,6 +131,7 @@ func (p *Probe) SetNetwork(network uint32) error { return p.network.Put(uint32(0
 // Threads returns those in the namespace and the caller's own, by their ids.
 func (p *Probe) Threads() (map[int]Thread, error) {
 	const hasMDWE, stopSignalMask, stopped = 1 << 28, 0xffff, 1 // MMF_HAS_MDWE, JOBCTL_STOP_SIGMASK and SIGNAL_STOP_STOPPED
+	const continued = 2                                         // SIGNAL_STOP_CONTINUED
 	const dispatches = 1 << 5                                   // SYSCALL_WORK_SYSCALL_USER_DISPATCH
 	all := map[int]Thread{}
 	err := p.each(func(r *record, restart string) {
@@ -137,8 +144,9 @@ func (p *Probe) Threads() (map[int]Thread, error) {
 			DeniesWriteExecute: r.Facts[memoryFlags]&hasMDWE != 0,
 			StopSignal:         int(r.Facts[jobControl] & stopSignalMask),
 			MemorySetting:      r.memorySetting(),
-			Restart:            restart,
-			SleepClock:         int32(r.Facts[sleepClock]), SleepEnd: time.Duration(r.Facts[sleepEnd]),
+			HasMemoryPolicy:    r.Facts[memoryPolicy] != 0, Continued: r.Facts[signalFlags]&continued != 0,
+			Restart:    restart,
+			SleepClock: int32(r.Facts[sleepClock]), SleepEnd: time.Duration(r.Facts[sleepEnd]),
 			PollEnd:  time.Duration(r.Facts[pollSeconds])*time.Second + time.Duration(r.Facts[pollNanoseconds]),
 			FutexEnd: time.Duration(r.Facts[futexEnd]),
 
@@ -171,8 +179,6 @@ func (r *record) machineCheckPolicy() *int {
 func (r *record) memorySetting() string {
 	const locked, mergesAll = 1 << 13, 1 << 30 // VM_LOCKED and MMF_VM_MERGE_ANY
 	switch {
-	case r.Facts[memoryPolicy] != 0:
-		return "set_mempolicy"
 	case r.Facts[newAreaFlags]&locked != 0:
 		return "mlockall with MCL_FUTURE"
 	case r.Facts[memoryFlags]&mergesAll != 0:

@@ -147,6 +147,20 @@ func (b *Builder) Size(structure string) uint32 {
 	return found.Size
 }
 
+// MemberSize returns the bytes of a structure's own member, or zero if it has none of that name.
+func (b *Builder) MemberSize(structure, name string) int {
+	var in *btf.Struct
+	if b.kernel == nil || b.kernel.TypeByName(structure, &in) != nil {
+		return 0
+	}
+	m, has := member(in, name)
+	if !has {
+		return 0
+	}
+	size, _ := btf.Sizeof(m.Type) // It is zero if it is not known.
+	return size
+}
+
 // Find returns the way to the first of some members that a structure has.
 func (b *Builder) Find(structure string, names ...string) []Field {
 	for _, name := range names {

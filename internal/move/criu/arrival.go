@@ -94,10 +94,15 @@ type arrival struct {
 	imposeQuota    func() error
 	used           bool // by a restore, which ends it
 	root           int32
+	// giveTerminal is set while the stand-in has yet to get the master of the container's terminal.
+	giveTerminal func(master *os.File) error
 }
 
 func (a *arrival) end() error {
 	a.closing.Do(func() { close(a.restored) })
+	if a.giveTerminal != nil {
+		_ = a.giveTerminal(nil) // It fails unless the stand-in still waits.
+	}
 	return a.interception.end()
 }
 
@@ -136,6 +141,9 @@ func (c *Container) readyRestore(ctx context.Context, t mover.Task, m *member, i
 		return err
 	}
 	m.arrival = a
+	if m.Config.Process.Terminal && m.record != nil {
+		a.giveTerminal = m.record.GiveTerminal
+	}
 	if a.imposeQuota, err = liftQuota(m.runtime.CgroupPath(m.Config)); err != nil {
 		return err
 	}
@@ -225,12 +233,35 @@ func (a *arrival) follow(n *rpc.CriuNotify, images Images) error {
 	case "post-setup-namespaces":
 		return a.succeed(a.root)
 	case resumingNotice:
+		if err := a.passTerminal(); err != nil {
+			return err
+		}
 		if err := restoreMountFlags(int(a.root), images); err != nil {
 			return err
 		}
 		return stopParentsFirst(int(a.root))
 	}
 	return nil
+}
+
+// passTerminal gives the stand-in the master that CRIU has passed with an earlier notice. CRIU opens and closes the other end
+// until now, which the stand-in would take for the end of the output.
+func (a *arrival) passTerminal() error {
+	var master *os.File
+	select {
+	case master = <-a.passed:
+		defer func() { _ = master.Close() }()
+	default:
+	}
+	give := a.giveTerminal
+	if master == nil && give == nil {
+		return nil
+	}
+	if master == nil || give == nil {
+		return errors.New("the container's terminal is not the one that its runtime gave it")
+	}
+	a.giveTerminal = nil
+	return give(master)
 }
 
 // checkAwaited fails if the container's stand-in has gone.

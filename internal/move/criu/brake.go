@@ -54,6 +54,8 @@ type brakeNote struct {
 	// EOFs are the masters of pseudo-terminals whose end-of-file character the dump takes.
 	EOFs  []int         `json:",omitempty"`
 	Stops []waitingStop `json:",omitempty"`
+	// Continued says that its parent had yet to hear that it had been continued.
+	Continued bool `json:",omitempty"`
 	// Limit is set if it had too few descriptors left for the dump.
 	Limit *raisedLimit `json:",omitempty"`
 }
@@ -97,7 +99,7 @@ func (b *brake) merge(n brakeNote) {
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
 		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
-		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...), cmp.Or(n.Limit, old.Limit),
+		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...), n.Continued || old.Continued, cmp.Or(n.Limit, old.Limit),
 	}
 }
 
@@ -182,6 +184,21 @@ func (b *brake) holds(pid int) bool {
 	return n != nil && n.Running
 }
 
+func (b *brake) wasContinued(pid int) bool {
+	n := b.noted(pid)
+	return n != nil && n.Continued
+}
+
+// continued returns the ids of those processes, in the tree's own PID namespace.
+func (b *brake) continued(tree Tree) (all []int) {
+	for _, p := range tree.still {
+		if b.wasContinued(p.pid) {
+			all = append(all, p.ownID)
+		}
+	}
+	return all
+}
+
 // brakeWorkers bounds the mover's threads, which take a program's process ids.
 const brakeWorkers = 8
 
@@ -189,6 +206,7 @@ const brakeWorkers = 8
 // It ends with a pass that finds none running, because a process that ends gives its children to another.
 // It returns the zombies of which their parents were told before any child's stop.
 func (b *brake) stop(root int) (told []zombie, _ error) {
+	view := &hiddenView{tree: Tree{Root: root}}
 	for seen := map[int]bool{}; ; {
 		all, err := tree(root)
 		if all = slices.DeleteFunc(all, func(pid int) bool { return seen[pid] }); err != nil || len(all) == 0 {
@@ -196,7 +214,9 @@ func (b *brake) stop(root int) (told []zombie, _ error) {
 		}
 		for _, pid := range slices.Backward(all) {
 			seen[pid] = true
-			if err := b.stopOne(pid); err != nil {
+			// The view may be older than the stop of this process's parent, so a fresh one confirms it.
+			continued := pid != root && view.of(pid).Continued && (&hiddenView{tree: view.tree}).of(pid).Continued
+			if err := b.stopOne(pid, continued); err != nil {
 				return nil, err
 			}
 			more, err := zombiesAmong(childrenOf(pid))
@@ -207,14 +227,14 @@ func (b *brake) stop(root int) (told []zombie, _ error) {
 	}
 }
 
-func (b *brake) stopOne(pid int) error {
+func (b *brake) stopOne(pid int, continued bool) error {
 	switch s, err := awaitHead(pid); {
 	case err != nil || s.ended || s.stopped:
 		return err
 	case s.tracer != 0 && unix.Tgkill(os.Getpid(), s.tracer, 0) != nil && unix.Kill(s.tracer, 0) == nil: // the throttle's may still be ending
 		return withRemedy(fmt.Errorf("process %q is being traced", s.name), "detach its debugger")
 	default:
-		if err := b.note(brakeNote{PID: pid, Running: true}); err != nil {
+		if err := b.note(brakeNote{PID: pid, Running: true, Continued: continued}); err != nil {
 			return err
 		} else if err := stopProcess(pid); err != nil {
 			return fmt.Errorf("stop process %q: %w", s.name, err)
@@ -494,7 +514,7 @@ func (b *brake) release(root int) error {
 	if b.notes == nil {
 		return nil
 	}
-	if err := continueTree(root, b.holds); err != nil {
+	if err := continueTree(root, b.holds, b.wasContinued); err != nil {
 		return err
 	}
 	repeatStops(root, b.stops())

@@ -24,6 +24,8 @@ const (
 	dumping
 	// standing is the freeze of a move by standbys. Their engine compares all that is a process's own, and these do the rest.
 	standing
+	// beforeCRIU is like running, for what a standby can carry. It comes once CRIU has been chosen.
+	beforeCRIU
 )
 
 // A check finds something that a move would lose, or that would make it fail. It changes nothing that the task can see.
@@ -40,8 +42,8 @@ type check struct {
 // by itself, such as an unread event, is looked for only in the freeze.
 var checks = []check{
 	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere"},
-	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
-	{at: running, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
+	{at: beforeCRIU, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
+	{at: beforeCRIU, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
 	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
 	{at: paused, tree: checkProcessorState},
 	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere"},
@@ -130,7 +132,7 @@ func withRemedy(err error, remedy string) mover.Obstacle {
 // failures runs the checks of a moment, and gives each that fails.
 func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq[mover.Obstacle] {
 	return func(yield func(mover.Obstacle) bool) {
-		if now == running {
+		if now&(running|beforeCRIU) != 0 {
 			trees = listed(trees)
 		}
 		for _, c := range checks {

@@ -24,9 +24,9 @@ import (
 const stopSignalKey = "org.opencontainers.image.stopSignal"
 
 // Assess implements Assessor.
-func (c *Container) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
-	for _, m := range c.members {
-		if err := m.checkNoTerminal(); err != nil {
+func (c *Container) Assess(_ context.Context, trees []Tree, report *mover.Report) error {
+	for _, tree := range trees {
+		if err := c.member(tree).checkTerminal(tree); err != nil {
 			report.Obstacles = slices.Insert(report.Obstacles, 0, withRemedy(err, ""))
 		}
 	}

@@ -117,7 +117,7 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 
 // ReadyDump implements Workload.
 func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error {
-	return c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return c.member(tree).readyDump(ctx, t, images, lock) })
+	return c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return c.member(tree).readyDump(ctx, t, tree, images, lock) })
 }
 
 // Describe implements Workload.
@@ -283,14 +283,14 @@ func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err er
 }
 
 // Resume implements Workload.
-func (c *Container) Resume(ctx context.Context, _ mover.Task) error {
-	if err := c.resumeAll(ctx); err != nil {
+func (c *Container) Resume(ctx context.Context, _ mover.Task, continued []int) error {
+	if err := c.resumeAll(ctx, continued); err != nil {
 		return err
 	}
 	return os.RemoveAll(c.notePath(stoppingNoteName))
 }
 
-func (c *Container) resumeAll(ctx context.Context) error {
+func (c *Container) resumeAll(ctx context.Context, continued []int) error {
 	return c.each(func(m *member) error {
 		if m.due {
 			if err := c.create(m); err != nil {
@@ -303,7 +303,7 @@ func (c *Container) resumeAll(ctx context.Context) error {
 			}
 			m.created = false
 		}
-		if err := m.resume(); err != nil {
+		if err := m.resume(continued); err != nil {
 			return err
 		}
 		return os.RemoveAll(c.restoredNote(m))

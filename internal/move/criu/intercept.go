@@ -57,7 +57,8 @@ type interception struct {
 	shim    pidfd
 	runc    pidfd
 	ended   chan struct{}
-	result  error // runc's, once it has ended
+	passed  chan *os.File // by CRIU, with a notice
+	result  error         // runc's, once it has ended
 }
 
 // intercept has run start runc with a line, and waits for its request to dump or restore.
@@ -66,7 +67,7 @@ func intercept(ctx context.Context, run func(line *os.File) error) (*interceptio
 	if err != nil {
 		return nil, err
 	}
-	i := &interception{line: line, ended: make(chan struct{})}
+	i := &interception{line: line, ended: make(chan struct{}), passed: make(chan *os.File, 1)}
 	go func() {
 		defer close(i.ended)
 		i.result = errors.Join(run(theirs), theirs.Close())
@@ -139,7 +140,7 @@ func (i *interception) startCRIU() (*worker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start CRIU: %w", err)
 	}
-	return &worker{pid: pid, socket: lineTo{i.line, process}, wait: func() {
+	return &worker{pid: pid, socket: lineTo{i.line, process, i.passed}, wait: func() {
 		_ = process.awaitEndOr(nil)
 		process.close()
 	}}, nil
@@ -149,13 +150,36 @@ func (i *interception) startCRIU() (*worker, error) {
 type lineTo struct {
 	*os.File
 	process pidfd
+	// passed gets a descriptor that comes with a message, unless it is nil or full.
+	passed chan *os.File
 }
 
 func (l lineTo) Read(b []byte) (int, error) {
 	if err := l.process.awaitEndOr(l.File); err != nil {
 		return 0, err
 	}
-	return l.File.Read(b)
+	if l.passed == nil {
+		return l.File.Read(b)
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	n, controlSize, _, _, err := unix.Recvmsg(int(l.Fd()), b, control, unix.MSG_CMSG_CLOEXEC)
+	if errors.Is(err, unix.EINTR) {
+		return l.Read(b)
+	}
+	if err != nil || n == 0 {
+		return 0, cmp.Or(os.NewSyscallError("recvmsg", err), io.EOF)
+	}
+	messages, err := unix.ParseSocketControlMessage(control[:controlSize])
+	for i := range messages {
+		fds, _ := unix.ParseUnixRights(&messages[i]) // It has none if it is of another kind.
+		for _, fd := range fds {
+			select {
+			case l.passed <- os.NewFile(uintptr(fd), "from CRIU"):
+			default: // The file's finalizer closes it.
+			}
+		}
+	}
+	return n, err
 }
 
 // passOn has CRIU answer a request that needs no notices.

@@ -66,6 +66,16 @@ type trait struct {
 	give func(subject, json.RawMessage) error
 	// needless, if it is set, reports whether a copy has what the trait is for, whatever value it reads.
 	needless func(subject) bool
+	// suffices, if it is set, reports whether a copy's value is as near to the source's as its host allows.
+	suffices func(has, wanted json.RawMessage) bool
+}
+
+// suffices makes a trait's function of that name.
+func suffices[T any](compare func(has, wanted T) bool) func(has, wanted json.RawMessage) bool {
+	return func(hasText, wantedText json.RawMessage) bool {
+		var has, wanted T
+		return json.Unmarshal(hasText, &has) == nil && json.Unmarshal(wantedText, &wanted) == nil && compare(has, wanted)
+	}
 }
 
 // newTrait takes a read that returns zero for the usual value.
@@ -131,6 +141,7 @@ func (all inventory) impose(tree Tree, ids map[int]int) (err error) {
 			case traits[at].needless != nil && traits[at].needless(s):
 			case giving:
 				err = traits[at].give(s, f.Value)
+			case traits[at].suffices != nil && traits[at].suffices(has, f.Value):
 			default:
 				err = fmt.Errorf("the source has %.80s, which the copy lacks", f.Value)
 			}

@@ -19,6 +19,8 @@ type child struct {
 	ownID int
 	// held says that it was the move which stopped it, and continued that it has been let go.
 	held, continued bool
+	// hadNews says that it had been continued before the move too, of which its parent has yet to hear.
+	hadNews bool
 }
 
 // eachFamily visits the processes of a stopped tree, each after its children.
@@ -73,10 +75,10 @@ func hideStops(root int, held func(pid int) bool, told []zombie) error {
 }
 
 // continueTree continues those processes of a stopped tree that the move holds.
-func continueTree(root int, held func(pid int) bool) error {
+func continueTree(root int, held, hadNews func(pid int) bool) error {
 	told, _ := listZombies(root) // or a parent hears of one again, which is better than to stay stopped
 	return eachFamily(root, func(pid int, s status, children []child) (child, error) {
-		c := child{s.ownID, held(pid), held(pid)}
+		c := child{s.ownID, held(pid), held(pid), hadNews(pid)}
 		if _ = takeNews(pid, s.ownID, children, told); !c.held { // or it hears of them, which is better than to stay stopped
 			return c, nil
 		}
@@ -130,7 +132,7 @@ func takeNews(pid, ownID int, children []child, told []zombie) error {
 	}
 	err := trace.Visit(pid, func(g trace.Guest) error {
 		for _, c := range children {
-			if c.continued {
+			if c.continued && !c.hadNews {
 				_, _ = g.Call(unix.SYS_WAITID, unix.P_PID, uint64(c.ownID), 0, unix.WCONTINUED|unix.WNOHANG|unix.WALL) // or it has ended
 			}
 		}

@@ -95,19 +95,28 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 	return m.updateLimits(m.root, state.ID)
 }
 
-func (m *member) checkNoTerminal() error {
-	if m.Config.Process.Terminal {
+// checkTerminal fails if a live move cannot carry the container's terminal.
+func (m *member) checkTerminal(tree Tree) error {
+	if !m.Config.Process.Terminal {
+		return nil
+	}
+	has := false
+	err := eachDescriptor(tree, func(d descriptor) error {
+		has = has || d.name == "/dev/pts/0"
+		return nil
+	})
+	if err == nil && (tree.oldTarget || !has) { // CRIU makes it again only for a descriptor.
 		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one"}
 	}
-	return nil
+	return err
 }
 
 // stdioName is the file among the images that has a bundle's Stdio.
 const stdioName = "descriptors.json"
 
 // readyDump asks runc how it would dump the container, and starts a CRIU that waits to do so. That inherits lock.
-func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, lock *os.File) error {
-	if err := m.checkNoTerminal(); err != nil {
+func (m *member) readyDump(ctx context.Context, t mover.Task, tree Tree, images Images, lock *os.File) error {
+	if err := m.checkTerminal(tree); err != nil {
 		return err
 	}
 	if m.dismiss(); m.record != nil {
@@ -297,9 +306,9 @@ func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
 	return m.brake.mend(ctx, m.root), nil
 }
 
-func (m *member) resume() (err error) {
+func (m *member) resume(continued []int) (err error) {
 	if m.stopped {
-		err = continueRestored(m.root, nil)
+		err = continueRestored(m.root, nil, continued)
 	} else if m.brake != nil {
 		err = m.brake.release(m.root)
 	}

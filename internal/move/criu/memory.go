@@ -14,6 +14,7 @@ import (
 
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/mover"
 )
@@ -176,13 +177,20 @@ func (d *departure) spareSearch(p precopy.Process, images Images) error {
 
 // checkMemorySettings fails for one that CRIU would drop.
 func checkMemorySettings(tree Tree) error {
+	carriesPolicies := !tree.oldTarget && trace.Supported
 	lost := func(s status, call string, err error) error {
-		if call != "" {
+		if call != "" && (call != "mbind" || !carriesPolicies) {
 			return fmt.Errorf("process %q has used %s, which a move would undo", s.name, call)
 		}
 		return err
 	}
-	if err := eachHidden(tree, func(t, _ hidden.Thread, s status) error { return lost(s, t.MemorySetting, nil) }); err != nil {
+	err := eachHidden(tree, func(t, _ hidden.Thread, s status) error {
+		if t.HasMemoryPolicy && !carriesPolicies {
+			return lost(s, "set_mempolicy", nil)
+		}
+		return lost(s, t.MemorySetting, nil)
+	})
+	if err != nil {
 		return err
 	}
 	return tree.eachProcess(func(pid int, s status) error {

@@ -19,33 +19,38 @@ const omittedName = "sockets.json"
 type omitted struct {
 	Open []openFile `json:"open,omitempty"`
 	descriptors
-	Clocks      *clockReading `json:"clocks,omitempty"`
-	Sleeps      []sleep       `json:"sleeps,omitempty"`
-	Services    []service     `json:"services,omitempty"`
-	Affinities  []affinity    `json:"affinities,omitempty"`
-	Code        []firstCode   `json:"code,omitempty"` // of every process
-	Inventory   inventory     `json:"inventory,omitzero"`
-	Semaphores  []holders     `json:"semaphores,omitempty"`
-	Peers       []unixPeer    `json:"peers,omitempty"`
-	Loans       []loan        `json:"loans,omitempty"`
-	Stops       []waitingStop `json:"stops,omitempty"`
-	Unnamed     []unnamedFile `json:"unnamed,omitempty"`
-	Rings       []ring        `json:"rings,omitempty"`
-	Terminals   []uint32      `json:"terminals,omitempty"`
-	Told        []toldSet     `json:"told,omitempty"`
-	Ghosts      []ghost       `json:"ghosts,omitempty"`
-	CgroupFiles []string      `json:"cgroup_files,omitempty"`
-	Databases   databases     `json:"databases,omitzero"`
-	LinkNews    []linkNews    `json:"link_news,omitempty"`
-	Vectors     []vectorSum   `json:"vectors,omitempty"` // which a target only compares
-	WatchGap    *watchGap     `json:"watch_gap,omitempty"`
+	Clocks      *clockReading  `json:"clocks,omitempty"`
+	Sleeps      []sleep        `json:"sleeps,omitempty"`
+	Services    []service      `json:"services,omitempty"`
+	Affinities  []affinity     `json:"affinities,omitempty"`
+	Code        []firstCode    `json:"code,omitempty"` // of every process
+	Inventory   inventory      `json:"inventory,omitzero"`
+	Semaphores  []holders      `json:"semaphores,omitempty"`
+	Peers       []unixPeer     `json:"peers,omitempty"`
+	Loans       []loan         `json:"loans,omitempty"`
+	Stops       []waitingStop  `json:"stops,omitempty"`
+	Unnamed     []unnamedFile  `json:"unnamed,omitempty"`
+	Rings       []ring         `json:"rings,omitempty"`
+	Terminals   []uint32       `json:"terminals,omitempty"`
+	Told        []toldSet      `json:"told,omitempty"`
+	Ghosts      []ghost        `json:"ghosts,omitempty"`
+	CgroupFiles []string       `json:"cgroup_files,omitempty"`
+	Databases   databases      `json:"databases,omitzero"`
+	LinkNews    []linkNews     `json:"link_news,omitempty"`
+	Vectors     []vectorSum    `json:"vectors,omitempty"` // which a target only compares
+	WatchGap    *watchGap      `json:"watch_gap,omitempty"`
+	Keyrings    []loginKeyring `json:"keyrings,omitempty"`
+	Endings     []ending       `json:"endings,omitempty"`
+	Readers     []holders      `json:"readers,omitempty"`
+	// Continued are the processes whose parents have yet to hear that they were.
+	Continued []int `json:"continued,omitempty"`
 
 	late []lateAlarm // at the target
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [15]error
+	var errs [18]error
 	gap, err := beginWatchGap(tree)
 	if err != nil {
 		return err
@@ -67,7 +72,10 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Terminals, errs[12] = readTerminals(tree)
 	o.Vectors, errs[13] = readVectorSums(tree, view)
 	o.Loans, errs[14] = planLoans(tree, o.Peers)
-	o.Stops = tree.brake.stops()
+	o.Keyrings, errs[15] = readLoginKeyrings(tree, view)
+	o.Endings, errs[16] = readEndings(tree.Root)
+	o.Readers, errs[17] = readWaitingReaders(tree)
+	o.Stops, o.Continued = tree.brake.stops(), tree.brake.continued(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -161,6 +169,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	if err := remakeSemaphores(tree, ids, o.Semaphores); err != nil {
 		return fmt.Errorf("restore an eventfd with EFD_SEMAPHORE: %w", err)
 	}
+	if err := reopenWaitingReaders(tree, ids, o.Readers); err != nil {
+		return fmt.Errorf("restore the reader of a named pipe that has had no writer: %w", err)
+	}
 	if err := remakeUnnamed(tree, ids, o.Unnamed); err != nil {
 		return fmt.Errorf("restore a file that was made with O_TMPFILE: %w", err)
 	}
@@ -192,6 +203,12 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		return err
 	}
 	if err := o.Databases.translate(ids); err != nil {
+		return err
+	}
+	if err := remakeKeyrings(tree, o.Keyrings); err != nil {
+		return fmt.Errorf("restore a login's keyring: %w", err)
+	}
+	if err := checkEndings(tree.Root, o.Endings); err != nil {
 		return err
 	}
 	if err := o.Inventory.impose(tree, ids); err != nil {

@@ -183,6 +183,9 @@ func (p *Pipeline) readyEngine(ctx context.Context, t mover.Task) error {
 	if notStandby == nil {
 		return nil
 	}
+	if err := p.check(t, p.trees, beforeCRIU); err != nil {
+		return err
+	}
 	if err := p.prepareDump(); err != nil {
 		return err
 	}
@@ -452,6 +455,9 @@ func (p *Pipeline) restoreAll(ctx context.Context, t mover.Task, state io.Reader
 		if err := found[i].spareUnboundFiles(p.images(tree)); err != nil {
 			return err
 		}
+		if err := found[i].keepRelinkedFiles(p.images(tree)); err != nil {
+			return err
+		}
 		ports = append(ports, found[i].Loopback...)
 		for _, f := range found[i].Files {
 			f.Path = tree.socketPath(f)
@@ -513,9 +519,11 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 	}
 	if err := found.during(func() error {
 		return withMemory(ctx, stage, tree, images, func(ctx context.Context, images Images) error {
-			return withGhosts(tree, found.Ghosts, p.GhostNotes, func() (err error) {
-				tree.Root, err = p.workload.Restore(ctx, t, *tree, images)
-				return err
+			return withGhosts(tree, found.Ghosts, p.GhostNotes, func() error {
+				return withEndings(tree, images, found.Endings, func() (err error) {
+					tree.Root, err = p.workload.Restore(ctx, t, *tree, images)
+					return err
+				})
 			})
 		})
 	}, images, p.source); err != nil {
@@ -560,7 +568,7 @@ func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	resumeSleeps(p.owed.sleeps())
 	p.owed.Sleeps = nil
 	stamp.At("resume: sleeping")
-	if err := p.workload.Resume(ctx, t); err != nil {
+	if err := p.workload.Resume(ctx, t, p.owed.Continued); err != nil {
 		return err
 	}
 	stamp.At("resume: continued")

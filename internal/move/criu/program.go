@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -340,11 +341,11 @@ func (p *Program) recover() (err error) {
 }
 
 // Resume implements Workload.
-func (p *Program) Resume(context.Context, mover.Task) error {
+func (p *Program) Resume(_ context.Context, _ mover.Task, continued []int) error {
 	if !p.held {
 		return p.brake.release(p.Root())
 	}
-	if err := continueRestored(p.Root(), p.stopped); err != nil {
+	if err := continueRestored(p.Root(), p.stopped, continued); err != nil {
 		return fmt.Errorf("continue the program: %w", err)
 	}
 	p.held = false
@@ -352,11 +353,11 @@ func (p *Program) Resume(context.Context, mover.Task) error {
 }
 
 // continueRestored continues all but some processes of a restored tree. It fails if the tree has ended.
-func continueRestored(root int, stopped []int) error {
+func continueRestored(root int, stopped, continued []int) error {
 	if err := unix.Kill(root, 0); err != nil {
 		return os.NewSyscallError("kill", err)
 	}
-	return continueTree(root, allBut(stopped))
+	return continueTree(root, allBut(stopped), func(pid int) bool { return slices.Contains(continued, pid) })
 }
 
 // Tidy implements Workload.

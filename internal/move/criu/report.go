@@ -25,12 +25,16 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 	if err != nil {
 		return report, err
 	}
-	for o := range p.failures(t, trees, running) {
-		report.Obstacles = append(report.Obstacles, o)
-	}
 	departures, notStandby := p.planStandbys(trees)
 	departures.close()
 	report.Engine = engineFor(notStandby)
+	now := running
+	if notStandby != nil {
+		now |= beforeCRIU
+	}
+	for o := range p.failures(t, trees, now) {
+		report.Obstacles = append(report.Obstacles, o)
+	}
 	if report.Stall, err = forecastStall(report.Engine.Name, counted, unnamed); err != nil {
 		return report, err
 	}

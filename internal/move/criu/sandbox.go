@@ -79,8 +79,11 @@ func eachHidden(tree Tree, visit func(t, first hidden.Thread, process status) er
 // In the freeze it also waits for asynchronous I/O, which spares that a second look at every thread.
 func checkNothingHidden(tree Tree) error {
 	return eachHidden(tree, func(t, first hidden.Thread, process status) error {
+		login, err := loginKeyringOf(tree, t, first)
 		switch {
-		case t.OwnKeys > 0 || t.SessionKeys > givenKeys(tree, t, first):
+		case err != nil:
+			return err
+		case t.OwnKeys > 0 || t.SessionKeys > givenKeys(tree, t, first) && login == nil:
 			return fmt.Errorf("process %q has keys in the kernel's keyrings, which cannot be carried", process.name)
 		case t.Landlocked:
 			return fmt.Errorf("process %q is in a Landlock sandbox, which a move would lift", process.name)

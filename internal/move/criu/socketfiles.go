@@ -96,8 +96,15 @@ func (s *descriptors) addFile(fd int) error {
 	s.Files = append(s.Files, f)
 	// A socket that an aborted move has left aside is where it belongs again after the next.
 	now := strings.TrimSuffix(filepath.Base(link), asideSuffix)
+	followed := filepath.IsAbs(name)
+	if strings.HasSuffix(link, " (deleted)") && info.Sys().(*syscall.Stat_t).Nlink == 1 { // It was linked, and then removed.
+		now, err = s.nameIn(filepath.Dir(link), info)
+		if err != nil {
+			return err
+		}
+		followed = followed && now != ""
+	}
 	renamed := now != filepath.Base(name)
-	followed := filepath.IsAbs(name) && !strings.HasSuffix(link, " (deleted)") // as it is if it was linked, and then removed
 	switch names := info.Sys().(*syscall.Stat_t).Nlink; {
 	case names == 0:
 	case names > 1, renamed && !followed, !s.leadsTo(name, link):
@@ -107,6 +114,26 @@ func (s *descriptors) addFile(fd int) error {
 		s.Files = append(s.Files, socketFile{Path: dir + now, Resolved: filepath.Join(filepath.Dir(link), now), File: id, BoundAs: first, Connected: f.Connected})
 	}
 	return nil
+}
+
+// nameIn returns the name that a file has in a directory of the task's, or nothing.
+func (s *descriptors) nameIn(dir string, file fs.FileInfo) (string, error) {
+	for _, pid := range []int{s.root, os.Getpid()} { // as in leadsTo
+		path := procPath(pid, "root"+dir)
+		entries, err := os.ReadDir(path)
+		if err != nil && !gone(err) {
+			return "", err
+		}
+		for _, e := range entries {
+			if e.Type() != fs.ModeSocket {
+				continue
+			}
+			if there, err := os.Lstat(filepath.Join(path, e.Name())); err == nil && os.SameFile(there, file) {
+				return strings.TrimSuffix(e.Name(), asideSuffix), nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // isUnixConnection is false for a datagram socket, which is bound again whether or not it has a peer.
@@ -135,6 +162,26 @@ func (s *descriptors) spareUnboundFiles(images Images) error {
 		u := e.GetUsk()
 		if u.GetState() == established && u.GetType() != unix.SOCK_DGRAM && u.GetUflags()&outside == 0 {
 			u.Name, u.NameDir, u.Deleted, u.FilePerms = []byte{}, nil, nil, nil
+		}
+		return nil
+	})
+}
+
+// keepRelinkedFiles keeps a restore from removing the file of a socket that has lost its first name and has another.
+func (s *descriptors) keepRelinkedFiles(images Images) error {
+	names := map[string]bool{}
+	for _, f := range s.Files {
+		if f.BoundAs != "" {
+			dir, _ := filepath.Split(f.Path)
+			names[dir+f.BoundAs] = true
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return editEntries(images.path("files.img"), func(e *fdinfo.FileEntry) error {
+		if u := e.GetUsk(); names[unix.ByteSliceToString(u.GetName())] {
+			u.Deleted = nil
 		}
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/siginfo"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -259,15 +260,23 @@ func (h *heir) gate(images Images) (*gate, error) {
 	if err != nil || entry.Tc == nil {
 		return nil, cmp.Or(err, fmt.Errorf("thread %d is no process", h.id))
 	}
-	image := magicOf(signalMagic)
-	for _, signal := range entry.Tc.GetSignalsS().GetSignals() {
-		if image, err = encodeImage(image, signal); err != nil {
-			return nil, err
-		}
+	image, err := signalImage(entry.Tc.GetSignalsS())
+	if err != nil {
+		return nil, err
 	}
 	entry.Tc.SignalsS = nil
 	if err := writeImage(images.core(h.id), magic, &entry); err != nil {
 		return nil, err
 	}
 	return newGate(images.path(fmt.Sprintf("signal-s-%d.img", h.id)), image)
+}
+
+func signalImage(queue *siginfo.SignalQueueEntry) (image []byte, err error) {
+	image = magicOf(signalMagic)
+	for _, signal := range queue.GetSignals() {
+		if image, err = encodeImage(image, signal); err != nil {
+			return nil, err
+		}
+	}
+	return image, nil
 }

@@ -68,8 +68,10 @@ func (m *member) checkFitsStandby() error {
 		return errors.New("its configuration has a time namespace")
 	case m.Config.Hooks != nil && len(m.Config.Hooks.StartContainer)+len(m.Config.Hooks.Poststart) > 0:
 		return errors.New("it has hooks for its start, which would run again")
+	case m.Config.Process.Terminal:
+		return errors.New("it has a terminal")
 	}
-	return m.checkNoTerminal()
+	return nil
 }
 
 // checkNoInnerCgroup fails if a container has made cgroups, which only CRIU carries.

@@ -23,6 +23,8 @@ const resumeNoteName = "resume"
 type resumeNote struct {
 	Sleeps map[int]sleep         `json:",omitempty"` // by thread
 	Stops  map[int][]waitingStop `json:",omitempty"` // by their tree's root
+	// Continued is as in [omitted].
+	Continued []int `json:",omitempty"`
 	// Aside are the paths from which the restore has moved a dead socket's file. They need not be UTF-8.
 	Aside [][]byte `json:",omitempty"`
 }
@@ -35,6 +37,16 @@ func (p *Pipeline) noteResume(found []omitted) error {
 			p.owed.Sleeps[s.tid] = s
 		}
 		p.owed.Stops[p.trees[i].Root] = o.Stops
+		if len(o.Continued) == 0 {
+			continue
+		}
+		ids, err := p.trees[i].ids(false)
+		if err != nil {
+			return err
+		}
+		for _, process := range o.Continued {
+			p.owed.Continued = append(p.owed.Continued, ids[process])
+		}
 	}
 	for path := range p.paths.aside {
 		p.owed.Aside = append(p.owed.Aside, []byte(path))

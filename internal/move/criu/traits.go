@@ -21,6 +21,7 @@ var threadTraits = []trait{
 			return s.call(unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, uint64(*policy))
 		}),
 	barriers[0].trait(), barriers[1].trait(), barriers[2].trait(),
+	threadPolicyTrait(),
 	newTrait("room for AMX's tiles", hasUsedTiles, useTiles),
 }
 
@@ -34,6 +35,7 @@ var processTraits = []trait{
 	newTrait("removed segments", readRemovedSegments, removeSegments),
 	newTrait("used semaphores", readUsedSets, useSets),
 	newTrait("semaphores to undo", readUndos, setUndos),
+	areaPolicyTrait(),
 	newTrait("protection keys", readKeys, allocateKeys),
 	newTrait("permission to use AMX", mayUseTiles, permitTiles),
 	newTrait("limit of huge pages to advised areas", func(s subject) (bool, error) { return s.hidden().HugePagesIfAdvised, nil },

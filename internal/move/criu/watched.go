@@ -3,6 +3,7 @@ package criu
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -33,6 +34,9 @@ func watchedSettings(tree Tree, dir string) (string, error) {
 	})
 	var settings strings.Builder
 	watches.FindInodes(dir, wanted, func(path string, _ bool) { // a file that is missed fails the dump
+		if info, unknown := os.Lstat(path); unknown == nil && info.Mode().Type() == fs.ModeSymlink { // CRIU would follow it.
+			err = withRemedy(fmt.Errorf("the container watches the symbolic link %s itself, which cannot be carried", path[len(dir):]), "remove the watch")
+		}
 		if !strings.ContainsAny(path, "\"\\\n") {
 			fmt.Fprintf(&settings, "irmap-scan-path \"%s\"\n", filepath.Join("/", path[len(dir):]))
 		}

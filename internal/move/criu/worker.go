@@ -83,7 +83,7 @@ func newWorker(inherited int, collect func(), start func(*exec.Cmd) (pid int, er
 		return nil, fmt.Errorf("start CRIU: %w", err)
 	}
 	return &worker{
-		pid: pid, socket: lineTo{ours, process},
+		pid: pid, socket: lineTo{File: ours, process: process},
 		news: []unix.PollFd{{Fd: int32(ours.Fd()), Events: unix.POLLIN}, {Fd: int32(process.file.Fd()), Events: unix.POLLIN}},
 		wait: func() {
 			_ = process.awaitEndOr(nil)

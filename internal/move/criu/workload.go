@@ -78,8 +78,8 @@ type Workload interface {
 
 	// mend comes before Resume. It undoes what a dump has done, but for the stop, and returns the sleeps to carry on.
 	mend(ctx context.Context, t mover.Task) ([]sleep, error)
-	// Resume and Discard are a [mover.Mover]'s.
-	Resume(ctx context.Context, t mover.Task) error
+	// Resume and Discard are a [mover.Mover]'s. continued are restored processes whose parents are still to hear that they were.
+	Resume(ctx context.Context, t mover.Task, continued []int) error
 	Discard(ctx context.Context, t mover.Task) error
 	// Tidy frees what the last move held. It follows Resume, which packets wait for.
 	Tidy() error

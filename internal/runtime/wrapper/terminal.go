@@ -44,6 +44,22 @@ func offerTerminal(socket string) (*os.File, error) {
 	return ours, nil
 }
 
+// consoleName is the socket at which a stand-in waits for the master of its container's terminal.
+const consoleName = "console"
+
+// GiveTerminal passes that master to a stand-in, in the place of a runc that has ended before CRIU made it. If it is nil, the
+// stand-in stops waiting.
+func (r *Record) GiveTerminal(master *os.File) error {
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: r.path(consoleName)})
+	if err != nil {
+		return err
+	}
+	if master != nil {
+		_, _, err = conn.WriteMsgUnix([]byte("ptmx"), unix.UnixRights(int(master.Fd())), nil)
+	}
+	return errors.Join(err, conn.Close())
+}
+
 // A relay joins a stand-in's terminal to its container's. It is closed at the end of the output, and nil without a terminal.
 type relay chan struct{}
 
@@ -53,7 +69,7 @@ func (r *Record) callRuncWithTerminal(o Order) (relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := gorunc.NewConsoleSocket(r.path("console"))
+	socket, err := gorunc.NewConsoleSocket(r.path(consoleName))
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +77,9 @@ func (r *Record) callRuncWithTerminal(o Order) (relay, error) {
 	o.Args = append(o.Args, "--console-socket", socket.Path())
 	if err := r.callRunc(o); err != nil {
 		return nil, err
+	}
+	if isRestore := o.Network != ""; isRestore {
+		_, _ = socket.ReceiveMaster() // This is runc's connection, which brings nothing. See GiveTerminal.
 	}
 	inner, err := socket.ReceiveMaster()
 	if err != nil {
@@ -70,7 +89,7 @@ func (r *Record) callRuncWithTerminal(o Order) (relay, error) {
 	resize := func() {
 		raw, _ := outer.SyscallConn() // it is open
 		_ = raw.Control(func(fd uintptr) {
-			if width, height, err := term.GetSize(int(fd)); err == nil { // or it has hung up
+			if width, height, err := term.GetSize(int(fd)); err == nil && width+height > 0 { // or it has hung up, or nobody has attached
 				_ = inner.Resize(console.WinSize{Width: uint16(width), Height: uint16(height)})
 			}
 		})

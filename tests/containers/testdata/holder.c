@@ -1,4 +1,4 @@
-// One process that sets up the kinds of state that its arguments name, and serves one connection at port 7. It answers each
+// One process that sets up the kinds of state that its arguments name, and serves one connection at port 7007. It answers each
 // line with the names of those that it has lost, or with "kept".
 #define _GNU_SOURCE
 #include <errno.h>
@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -50,17 +51,25 @@ static int robust_mutex(int first) {
 	return 1;
 }
 
+static int watched_link(int first) {
+	static int watch;
+	char events[99];
+	if (first) CHECK(!symlink("bin", "/link") && inotify_add_watch(watch = inotify_init1(IN_NONBLOCK), "/link", IN_ATTRIB | IN_DONT_FOLLOW) > 0);
+	return !lchown("/link", 0, 0) && read(watch, events, sizeof events) > 0;
+}
+
 static int look(const char *name, int first) {
 #define KIND(kind) \
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
+	KIND(watched_link);
 	return 0;
 }
 
 int main(int count, char **names) {
 	for (int i = 1; i < count; i++) CHECK(look(names[i], 1));
 	int listener = socket(AF_INET6, SOCK_STREAM, 0);
-	struct sockaddr_in6 address = {AF_INET6, htons(7)};
+	struct sockaddr_in6 address = {AF_INET6, htons(7007)};
 	CHECK(!bind(listener, (void *)&address, sizeof address) && !listen(listener, 1));
 	int peer;
 	while ((peer = accept(listener, 0, 0)) < 0) {}

@@ -29,6 +29,7 @@
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/un.h>
@@ -121,6 +122,76 @@ static int bereaved_parent(void) {
 	waitid(P_PID, child, &info, WEXITED | WNOWAIT);
 	await_move();
 	return sigtimedwait(&set, &info, &(struct timespec){0}) > 0 && info.si_pid == child && info.si_code == CLD_EXITED && info.si_status == 7;
+}
+
+static int failed_children(void) {
+	int codes[] = {1, 128, 137, 255}, children[4], kept = 1, status;
+	siginfo_t info;
+	for (int i = 0; i < 4; i++) {
+		if (!(children[i] = fork())) _exit(codes[i]);
+		waitid(P_PID, children[i], &info, WEXITED | WNOWAIT);
+	}
+	await_move();
+	for (int i = 0; i < 4; i++) kept &= waitpid(children[i], &status, 0) > 0 && WIFEXITED(status) && WEXITSTATUS(status) == codes[i];
+	return kept;
+}
+
+static int continued_child(void) {
+	siginfo_t info;
+	int child = fork(), status;
+	if (!child) rest();
+	if (!fork()) rest();
+	kill(child, SIGSTOP), waitpid(child, 0, WUNTRACED), kill(child, SIGCONT), waitid(P_PID, child, &info, WCONTINUED | WNOWAIT);
+	await_move();
+	return waitpid(-1, &status, WCONTINUED | WNOHANG) == child && WIFCONTINUED(status) && !waitpid(-1, 0, WCONTINUED | WNOHANG);
+}
+
+// The first of two named pipes has had no writer, and the second has.
+static int waiting_reader(void) {
+	if (mkfifo("/run/fresh", 0600) || mkfifo("/run/used", 0600)) abort();
+	struct pollfd readers[] = {{open("/run/fresh", O_RDONLY | O_NONBLOCK), POLLIN}, {open("/run/used", O_RDONLY | O_NONBLOCK), POLLIN}};
+	int set = epoll_create1(0);
+	struct epoll_event event = {EPOLLIN};
+	if (close(open("/run/used", O_WRONLY)) || epoll_ctl(set, EPOLL_CTL_ADD, readers[0].fd, &event)) abort();
+	await_move();
+	if (poll(readers, 2, 0) != 1 || readers[1].revents != POLLHUP || epoll_wait(set, &event, 1, 0)) return 0;
+	return write(open("/run/fresh", O_WRONLY), "!", 1) == 1 && epoll_wait(set, &event, 1, 0) == 1;
+}
+
+// The area's policy and the thread's each differ from the default, and from the other.
+static int numa_policies(void) {
+	enum { BIND = 2, INTERLEAVE = 3, STATIC = 1 << 15, OF_ADDRESS = 2 };
+	long nodes = 1, wide = 5, has[16];
+	int own, inside, beside;
+	char *area = mmap(0, 64 << 12, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	memset(area, 1, 64 << 12);
+	if (syscall(SYS_mbind, area + 4096, 8192, BIND, &nodes, 64, 0) || syscall(SYS_set_mempolicy, INTERLEAVE | STATIC, &wide, 64)) return 0;
+	await_move();
+	syscall(SYS_get_mempolicy, &inside, 0, 0, area + 8192, OF_ADDRESS), syscall(SYS_get_mempolicy, &beside, 0, 0, area, OF_ADDRESS);
+	return !syscall(SYS_get_mempolicy, &own, has, 1024, 0, 0) && own == (INTERLEAVE | STATIC) && *has == wide && inside == BIND && !beside;
+}
+
+// As a login does, it joins a new keyring that holds its user's. Its child must still share that.
+static int login_keyring(void) {
+	enum { GET_ID = 0, JOIN = 1, LINK = 8, SEARCH = 10, READ = 11, SESSION = -3, USER = -4 };
+	int ends[2], keys[2];
+	if (syscall(SYS_keyctl, JOIN, 0) < 0 || syscall(SYS_keyctl, LINK, USER, SESSION) || pipe(ends)) return 0;
+	if (!fork()) _exit(read(ends[0], keys, 1) != 1 || syscall(SYS_keyctl, SEARCH, SESSION, "user", "ticket", 0) < 0);
+	await_move();
+	int status, alone = syscall(SYS_keyctl, READ, SESSION, keys, sizeof keys) == sizeof *keys && *keys == syscall(SYS_keyctl, GET_ID, USER, 0);
+	return syscall(SYS_add_key, "user", "ticket", "!", 1, SESSION) > 0 && write(ends[1], "", 1) == 1 && wait(&status) > 0 && !status && alone;
+}
+
+// supervisord gives its socket a name in this way.
+static int relinked_socket(void) {
+	struct sockaddr_un first = {AF_UNIX, "/run/control.1"}, last = {AF_UNIX, "/run/control"};
+	struct stat file;
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(listener, (void *)&first, sizeof first) || chmod(first.sun_path, 0710) || link(first.sun_path, last.sun_path)) abort();
+	if (unlink(first.sun_path) || listen(listener, 1)) abort();
+	await_move();
+	if (!access(first.sun_path, F_OK) || stat(last.sun_path, &file) || (file.st_mode & 0777) != 0710) return 0;
+	return !connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&last, sizeof last) && accept(listener, 0, 0) >= 0;
 }
 
 static int told_parent(void) {
@@ -1044,6 +1115,12 @@ int main(int count, char **words) {
 	HABIT(late_flock);
 	HABIT(familys_late_flock);
 	HABIT(robust_mutex);
+	HABIT(failed_children);
+	HABIT(continued_child);
+	HABIT(waiting_reader);
+	HABIT(numa_policies);
+	HABIT(login_keyring);
+	HABIT(relinked_socket);
 	HABIT(asynchronous_poll);
 	HABIT(childs_mapping_keeps_flock);
 	HABIT(written_private_flock);

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AreaSetting names the call by which a process has given an area a setting that CRIU would drop, if it has.
+// AreaSetting names the call by which a process has given an area a setting that CRIU would drop, if it has. mseal comes before mbind.
 func AreaSetting(pid int) (call string, err error) {
 	k, err := loadKernel()
 	if err != nil { // as before Linux 6.1
@@ -20,13 +20,13 @@ func AreaSetting(pid int) (call string, err error) {
 	for _, a := range areas {
 		const sealed = 1<<42 | 1<<63 // the latter before Linux 6.17
 		switch {
-		case a.policy != 0:
-			return "mbind", nil
 		case a.flags&sealed != 0 && !a.kernels():
 			return "mseal", nil
+		case a.policy != 0:
+			call = "mbind"
 		}
 	}
-	return "", err
+	return call, err
 }
 
 // areaSettingInProc is slower, since the kernel walks every page for these files.
@@ -40,7 +40,7 @@ func areaSettingInProc(pid int) (call string, failure error) {
 	}
 	for line := range bytes.Lines(read("numa_maps")) {
 		if fields := bytes.Fields(line); len(fields) > 1 && string(fields[1]) != "default" {
-			return "mbind", nil
+			call = "mbind"
 		}
 	}
 	kernels := false // the area is the vDSO, or its data
@@ -52,7 +52,7 @@ func areaSettingInProc(pid int) (call string, failure error) {
 			return "mseal", nil
 		}
 	}
-	return "", failure
+	return call, failure
 }
 
 // A Mapping is what the kernel knows of an area.
@@ -67,6 +67,8 @@ type Mapping struct {
 	MayBeLocked bool
 	// HasOwnPages says that a private one may have pages that are no longer its file's.
 	HasOwnPages bool
+	// Policy is the kernel's address of what mbind has set, or zero.
+	Policy uint64
 
 	flags areaFlags
 }
@@ -116,6 +118,7 @@ func Mappings(pid int, memory uint64) (all []Mapping, err error) {
 		m := Mapping{Span: a.Span, flags: a.flags, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}
 		m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page
 		m.File, m.MayBeLocked, m.HasOwnPages = a.file, a.locks != 0, a.anonVMA != 0
+		m.Policy = a.policy
 		all = append(all, m)
 	}
 	return all, err
