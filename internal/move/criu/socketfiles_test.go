@@ -85,14 +85,15 @@ func TestARenamedSocketIsRefused(t *testing.T) {
 		change  func() error
 		refused bool
 	}{
-		"renamed":    {func() error { return os.Rename("s", "new") }, false},
-		"relinked":   {func() error { return errors.Join(os.Link("s", "new"), os.Remove("s")) }, true},
-		"linked":     {func() error { return os.Link("s", "new") }, true},
-		"elsewhere":  {func() error { return os.Rename("s", "../s") }, true},
-		"directory":  {func() error { return os.Rename("../dir", "../new") }, true},
-		"untouched":  {func() error { return nil }, false},
-		"removed":    {func() error { return os.Remove("s") }, false},
-		"left aside": {func() error { return os.Rename("s", "s"+asideSuffix) }, false},
+		"renamed":            {func() error { return os.Rename("s", "new") }, false},
+		"relinked":           {func() error { return errors.Join(os.Link("s", "new"), os.Remove("s")) }, false},
+		"relinked elsewhere": {func() error { return errors.Join(os.Link("s", "../s"), os.Remove("s")) }, true},
+		"linked":             {func() error { return os.Link("s", "new") }, true},
+		"elsewhere":          {func() error { return os.Rename("s", "../s") }, true},
+		"directory":          {func() error { return os.Rename("../dir", "../new") }, true},
+		"untouched":          {func() error { return nil }, false},
+		"removed":            {func() error { return os.Remove("s") }, false},
+		"left aside":         {func() error { return os.Rename("s", "s"+asideSuffix) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			top := must(os.MkdirTemp("", "")) // whose name fits in an address
