@@ -69,9 +69,11 @@ To show that a descriptor is not SQLite's takes all of the process's private mem
 
 ## Another VFS
 
-Chromium's GPU process keeps a cache in SQLite through a VFS of its own, which is given descriptors and never asks for their numbers. Such a file has the header and no Unix connection, so it was refused.
-Now a file that only its header gives away is refused only if the process's memory holds its pair of numbers, outside an answer of `stat`. Any layout of the Unix VFS must hold that pair. A stale copy only causes a refusal.
-To trust the lack of `O_NOFOLLOW` instead was tried first, and left Chromium refused: its code passed for that of an old version.
+Chromium's GPU process keeps a cache in SQLite through a VFS of its own. That file has the header and no Unix connection, so it was refused.
+Versions before 3.31 have the known layout, and later ones open with `O_NOFOLLOW`. So a file with neither a connection, that flag nor SQLite's lock is not the Unix VFS's, and now moves.
+
+- That rule at first left Chromium refused. libgpg-error quotes SQLite's message, and so passed for an old SQLite.
+- Another rule was built and taken out: refuse only if the process's memory holds the file's pair of numbers. Chromium's did, beside what looks like the flag of a `std::optional`. What it uses them for is not known, so it may be misled as [any program may](bugs/files-get-new-inode-numbers.md).
 
 ## What is not proved
 

@@ -78,13 +78,8 @@ func (d *databases) add(process int, suspects []suspect, survey *sqlite.Survey) 
 	mistaken := survey.Mistaken()
 	for _, s := range suspects {
 		known := survey.Knows(s.number)
-		if s.changeable && (mistaken[s.number] || known && !trace.Supported) {
+		if s.needsConnection() && !known || s.changeable && (mistaken[s.number] || known && !trace.Supported) {
 			return s.obstacle()
-		}
-		if s.needsConnection() && !known {
-			if err := s.checkHarmless(); err != nil {
-				return err
-			}
 		}
 	}
 	if records := survey.Records(); records != nil && d.Records == nil {
@@ -212,9 +207,6 @@ func (s suspect) checkConnected(fd int, files map[int]sqlite.File, survey *sqlit
 			return nil
 		} else if err != nil {
 			return err
-		}
-		if n == 0 && s.checkHarmless() == nil {
-			return nil
 		}
 	}
 	return s.obstacle()

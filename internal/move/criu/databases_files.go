@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/sqlite"
 )
 
@@ -37,26 +36,12 @@ type suspect struct {
 	code  func() (sqlite.Code, error) // of its process
 	// evident says that the file is a database, by its header or a lock. A new or encrypted one may show neither.
 	evident bool
-	// byHeader says that only its header shows that, and not how it is open. Another VFS may have it, as in Chromium.
-	byHeader bool
 	// changeable says that something could write to it, and open it again.
 	changeable bool
 }
 
 // needsConnection reports whether a move would be unsafe if none were found for it.
 func (s suspect) needsConnection() bool { return s.evident && s.changeable }
-
-// checkHarmless is for one that needs a connection, and has none.
-func (s suspect) checkHarmless() error {
-	if !s.byHeader || !trace.Supported {
-		return s.obstacle()
-	}
-	remembers, err := sqlite.Remembers(s.pid, s.id)
-	if remembers {
-		return s.obstacle()
-	}
-	return err
-}
 
 // listSuspects returns a process's, and the same as package sqlite takes them.
 func listSuspects(p process) (all []suspect, files map[int]sqlite.File, err error) {
@@ -121,8 +106,8 @@ func (s *suspect) examine(fd int) (_ bool, err error) {
 		}
 	}
 	if string(header) == databaseHeader {
-		s.evident = fits && s.flags&asSQLite != 0 // or it is more likely a download
-		s.byHeader = s.flags&unix.O_NOFOLLOW == 0
+		// Any other is more likely a download, or is open through another VFS, as in Chromium. It is still searched for.
+		s.evident = fits && s.flags&asSQLite != 0 && !foreign
 		return true, nil
 	}
 	return !foreign && file.Nlink > 0, nil

@@ -28,41 +28,40 @@ func stoppedPython(t *testing.T, code string) Tree {
 	return tree
 }
 
+// mapOldCode has a process pass for one with SQLite before 3.31.
+const mapOldCode = "os.system('echo database disk image is malformed >lib'); m = mmap.mmap(os.open('lib', 0), 0, mmap.MAP_PRIVATE, 5)"
+
 func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 	const refused = -1
-	// noteID keeps a file's numbers, as a version of SQLite with unknown structures would.
-	const noteID = "import struct; s = os.fstat(f.fileno()); note = struct.pack('4Q', s.st_dev, s.st_ino, 0, 0)"
-	const byHand = "import sqlite3; f = open('db', 'w+b', 0); f.write(b'SQLite format 3'.ljust(512, bytes(1))); "
 	for code, want := range map[string]int{
 		withDatabase: 1,
 		withLog:      1,
-		"import sqlite3; db = sqlite3.connect('db')":                                                                 1,
-		withLog + "os.system('yes | head -c 512 1<>db')":                                                             1, // as if it were encrypted
-		withDatabase + "os.system('yes | head -c 512 1<>db')":                                                        1,
-		withDatabase + "os.system('echo >>db')":                                                                      1,
-		"import sqlite3; os.system('echo >db'); db = sqlite3.connect('db')":                                          1,
-		"import sqlite3; db = sqlite3.connect('event-journal')":                                                      1,
-		withDatabase + "os.system('yes | head -c 9999 >db')":                                                         1,
-		withDatabase + "more = [sqlite3.connect('db') for _ in range(50)]":                                           1,
-		withDatabase + "db.execute(\"attach 'other' as other\")":                                                     2,
-		withDatabase + "os.unlink('db')":                                                                             1,
-		withDatabase + "plain = open('db', 'r+b')":                                                                   1,
-		withLog + "spare = sqlite3.connect('db'); spare.close()":                                                     1,
-		withDatabase + "db.close(); db = sqlite3.connect('file:db?mode=ro', uri=True)":                               1,
-		withDatabase + "db.close(); db = sqlite3.connect('file:db?vfs=unix-excl', uri=True)":                         1,
-		withDatabase + "db.close(); db = sqlite3.connect('file:db?vfs=unix-none', uri=True)":                         0,
-		withDatabase + "db.close()":                                                                                  0,
-		withDatabase + "db.close(); download = open('db', 'rb')":                                                     0,
-		withDatabase + "db.close(); import tempfile; f = tempfile.NamedTemporaryFile(dir='.')":                       0,
-		"import sqlite3; db = sqlite3.connect(':memory:'); f = open('empty', 'w+'); g = open('/proc/self/stat')":     0,
-		"import sqlite3; f = os.open('lock', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW); fcntl.flock(f, fcntl.LOCK_EX)": 0,
-		byHand + "os.fstat(f.fileno())":                                                                              0,
-		"import sqlite3; f = os.open('pages', os.O_RDWR | os.O_CREAT); os.write(f, b'x' * 4096); fcntl.lockf(f, 2)":  0,
+		"import sqlite3; db = sqlite3.connect('db')":                                                                    1,
+		withLog + "os.system('yes | head -c 512 1<>db')":                                                                1, // as if it were encrypted
+		withDatabase + "os.system('yes | head -c 512 1<>db')":                                                           1,
+		withDatabase + "os.system('echo >>db')":                                                                         1,
+		"import sqlite3; os.system('echo >db'); db = sqlite3.connect('db')":                                             1,
+		"import sqlite3; db = sqlite3.connect('event-journal')":                                                         1,
+		withDatabase + "os.system('yes | head -c 9999 >db')":                                                            1,
+		withDatabase + "more = [sqlite3.connect('db') for _ in range(50)]":                                              1,
+		withDatabase + "db.execute(\"attach 'other' as other\")":                                                        2,
+		withDatabase + "os.unlink('db')":                                                                                1,
+		withDatabase + "plain = open('db', 'r+b')":                                                                      1,
+		withLog + "spare = sqlite3.connect('db'); spare.close()":                                                        1,
+		withDatabase + "db.close(); db = sqlite3.connect('file:db?mode=ro', uri=True)":                                  1,
+		withDatabase + "db.close(); db = sqlite3.connect('file:db?vfs=unix-excl', uri=True)":                            1,
+		withDatabase + "db.close(); db = sqlite3.connect('file:db?vfs=unix-none', uri=True)":                            0,
+		withDatabase + "db.close()":                                                                                     0,
+		withDatabase + "db.close(); download = open('db', 'rb')":                                                        0,
+		withDatabase + "db.close(); import tempfile; f = tempfile.NamedTemporaryFile(dir='.')":                          0,
+		"import sqlite3; db = sqlite3.connect(':memory:'); f = open('empty', 'w+'); g = open('/proc/self/stat')":        0,
+		"import sqlite3; f = os.open('lock', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW); fcntl.flock(f, fcntl.LOCK_EX)":    0,
+		withDatabase + "db.close(); plain = open('db', 'r+b'); " + strings.Replace(mapOldCode, "echo ", "echo SQL ", 1): 0,
+		"import sqlite3; f = os.open('pages', os.O_RDWR | os.O_CREAT); os.write(f, b'x' * 4096); fcntl.lockf(f, 2)":     0,
 
 		withDatabase + "db.close(); f = os.open('db', os.O_RDWR | os.O_NOFOLLOW)": refused,
-		withDatabase + "db.close(); f = open('db', 'r+b'); " + noteID:             refused,
-		byHand + noteID: refused,
-		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)": refused,
+		withDatabase + "db.close(); plain = open('db', 'r+b'); " + mapOldCode:     refused,
+		"f = open('db', 'w+b'); fcntl.lockf(f, fcntl.LOCK_SH, 510, 2 ** 30 + 2)":  refused,
 	} {
 		tree := stoppedPython(t, code)
 		found, err := readDatabases(tree)
@@ -79,8 +78,7 @@ func TestEachOpenDatabaseHasOneRecordOrIsAnObstacle(t *testing.T) {
 
 func TestAnOldSQLitesEmptyOrEncryptedDatabaseIsSearchedFor(t *testing.T) {
 	const files = "os.system('yes | head -c 512 >encrypted'); all = open('empty', 'w+'), open('encrypted', 'r+'); "
-	const old = "os.system('echo database disk image is malformed >lib'); m = mmap.mmap(os.open('lib', 0), 0, mmap.MAP_PRIVATE, 5)"
-	for code, want := range map[string]int{files + "import sqlite3": 0, files + "import sqlite3; " + old: 4} { // with two of lib
+	for code, want := range map[string]int{files + "import sqlite3": 0, files + "import sqlite3; " + mapOldCode: 4} { // with two of lib
 		if got, _, err := listSuspects(process{pid: python(t, code).Root}); err != nil || len(got) != want {
 			t.Errorf("after %s, there are %d suspects: %v", code, len(got), err)
 		}

@@ -16,6 +16,8 @@ import (
 const (
 	// anyMessage is in every build.
 	anyMessage = "database disk image is malformed"
+	// quotedMessage is how libgpg-error has that, with none of the code. header is in every build that has not chosen another.
+	quotedMessage, header = "SQL " + anyMessage, "SQLite format 3"
 	// recentMessage came in 3.31, as O_NOFOLLOW did. A build that omits it is only searched more often.
 	recentMessage = "unsafe use of virtual table"
 )
@@ -109,13 +111,18 @@ func readBuild(path string) (b build, _ error) {
 	}
 	defer func() { _ = unix.Close(fd) }()
 	const step = 1 << 20
-	piece := make([]byte, step+max(len(anyMessage), len(recentMessage)))
+	piece := make([]byte, step+max(len(quotedMessage), len(recentMessage)))
+	var hasMessage, quotes, hasHeader bool
 	for at := int64(0); at < file.Size && b != (build{true, true}); at += step {
 		n, err := unix.Pread(fd, piece, at)
 		if err != nil {
 			return build{}, os.NewSyscallError("pread", err)
 		}
-		b.exists = b.exists || bytes.Contains(piece[:n], []byte(anyMessage))
+		if bytes.Contains(piece[:n], []byte(anyMessage)) {
+			hasMessage, quotes = true, quotes || bytes.Contains(piece[:n], []byte(quotedMessage))
+		}
+		hasHeader = hasHeader || bytes.Contains(piece[:n], []byte(header))
+		b.exists = hasMessage && (hasHeader || !quotes)
 		b.recent = b.recent || bytes.Contains(piece[:n], []byte(recentMessage))
 	}
 	builds.Store(key, b)

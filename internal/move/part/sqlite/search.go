@@ -58,57 +58,18 @@ func (d *descriptors) has(fd int) bool {
 	return has
 }
 
-// A sieve returns the addresses of interest among the first count words of w, which lie at start. w has some more.
-type sieve func(w []uint64, count int, start uint64) []uint64
-
-// filesOf returns the sieve for what could be a unixFile of one of some descriptors.
-func filesOf(files map[int]File) sieve {
-	wanted := &descriptors{files: files}
-	for fd := range files {
-		wanted.low[uint16(fd)] = true
-	}
-	return func(w []uint64, count int, start uint64) (found []uint64) {
-		for i, fd := range w[fdWord:][:count] {
-			if wanted.low[uint16(fd)] && couldBeFile(w[i:]) && wanted.has(int(int32(fd))) {
-				found = append(found, start+uint64(i)*word)
-			}
-		}
-		return found
-	}
-}
-
-// Remembers reports whether a process's private memory has a file's ID, other than in an answer of stat. Every version of
-// SQLite's Unix VFS that depends on the ID keeps it so, wherever it has its other fields.
-func Remembers(pid int, id ID) (has bool, _ error) {
-	m, err := openMemory(pid, os.O_RDONLY)
-	if err != nil {
-		return false, err
-	}
-	defer m.close()
-	err = m.search(func(w []uint64, count int, start uint64) []uint64 {
-		const modeWord = 3 // of a struct stat. A unixInodeInfo has a small count there, or a pointer.
-		for i := range count {
-			isAnswer := w[i+modeWord]&0xffff_f000 == unix.S_IFREG && !isPointer(w[i+modeWord-1])
-			if w[i] == id.Dev && w[i+1] == id.Ino && !isAnswer {
-				return []uint64{start + uint64(i)*word}
-			}
-		}
-		return nil
-	}, nil, func([]uint64) bool {
-		has = true
-		return true
-	})
-	return has, cmp.Or(err, m.err)
-}
-
-// search passes on the addresses that a sieve finds, until consider has had enough.
-func (m *memory) search(wanted sieve, places []uint64, consider func([]uint64) (enough bool)) error {
+// search passes on the addresses that could be a unixFile of one of some descriptors, until consider has had enough.
+func (m *memory) search(files map[int]File, places []uint64, consider func([]uint64) (enough bool)) error {
 	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/task/%[1]d/pagemap", m.pid)) // since a dump covers the process's own
 	if err != nil {
 		return err
 	}
 	defer func() { _ = pagemap.Close() }()
 	pieces := m.pieces(places)
+	wanted := &descriptors{files: files}
+	for fd := range files {
+		wanted.low[uint16(fd)] = true
+	}
 	var taken atomic.Int64
 	var considering sync.Mutex
 	var jobs errgroup.Group
@@ -133,7 +94,7 @@ func (m *memory) search(wanted sieve, places []uint64, consider func([]uint64) (
 }
 
 // sift reads only the pages that hold data, since a read of the others would map them.
-func (m *memory) sift(p piece, pagemap *os.File, wanted sieve, buffer []uint64) (found []uint64, _ error) {
+func (m *memory) sift(p piece, pagemap *os.File, wanted *descriptors, buffer []uint64) (found []uint64, _ error) {
 	const presentOrSwapped = 3 << 62
 	pages := make([]uint64, (p.end-p.start)/page)
 	if _, err := pagemap.ReadAt(bytesOf(pages), int64(p.start/page*word)); errors.Is(err, io.EOF) {
@@ -154,7 +115,11 @@ func (m *memory) sift(p piece, pagemap *os.File, wanted sieve, buffer []uint64) 
 		if err := m.fill(bytesOf(w), start); err != nil {
 			return nil, err
 		}
-		found = append(found, wanted(w, count, start)...)
+		for i, fd := range w[fdWord:][:count] {
+			if wanted.low[uint16(fd)] && couldBeFile(w[i:]) && wanted.has(int(int32(fd))) {
+				found = append(found, start+uint64(i)*word)
+			}
+		}
 	}
 	return found, nil
 }

@@ -78,7 +78,7 @@ func (s *Survey) Update(pid int, files map[int]File, threads []Thread) error {
 		return s.busy(answers) || len(s.unexplained()) == 0
 	}
 	if !consider(s.places) {
-		err = m.search(filesOf(files), s.places, consider)
+		err = m.search(files, s.places, consider)
 	}
 	var places []uint64
 	for _, c := range s.connections {

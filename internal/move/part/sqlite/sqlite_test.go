@@ -174,7 +174,7 @@ func TestTheSearchFindsAConnectionAcrossAnyBoundary(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer m.close()
-	if err := m.search(filesOf(h.files), nil, func(found []uint64) bool {
+	if err := m.search(h.files, nil, func(found []uint64) bool {
 		want = slices.DeleteFunc(want, func(at uint64) bool { return slices.Contains(found, at) })
 		return false
 	}); err != nil || len(want) > 0 {
