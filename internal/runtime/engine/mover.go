@@ -12,8 +12,8 @@ import (
 	"log/slog"
 	"os/exec"
 	"slices"
-	"syscall"
 	"sync"
+	"syscall"
 	"time"
 
 	"perch.example/perch/addr"
