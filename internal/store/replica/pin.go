@@ -75,17 +75,20 @@ func (c *Core) reviewPin() {
 // managePin proposes the next phase of a pin, if one is called for. It reports whether the roster may change meanwhile.
 func (c *Core) managePin() (unpinned bool) {
 	pin, wanted := c.lastPin(), c.wantedPin()
+	justStarted := c.clock < freshFor // so it may have yet to hear a replica or a router that runs
 	var next roster.Pin
 	switch {
 	case c.pinning.pending:
 		return false
-	case pin.Phase == roster.Unpinned && wanted.Phase == roster.Unpinned:
+	case pin.Phase == roster.Unpinned && (wanted.Phase == roster.Unpinned || justStarted):
 		return true
 	case pin.Phase == roster.Unpinned:
 		next = wanted
 	case pin.Phase == roster.Ending || pin.Is(c.pinning.broken):
 	case slices.ContainsFunc(c.roster, func(m roster.Member) bool { return m.Voter && pin.Has(m.Address) && !c.alive(m) }):
 		return false // nothing would commit, and the pin may be needed as it is
+	case justStarted && c.bareMajority() != nil:
+		return false
 	case !pin.Names(wanted):
 		next = pin.In(roster.Ending)
 	case pin.Phase == roster.Proposed:
@@ -112,7 +115,7 @@ func (c *Core) wantedPin() roster.Pin {
 
 // bareMajority returns a leader's voters that are alive, if it can spare none of them, and no other is about to join.
 func (c *Core) bareMajority() (members []addr.Locator) {
-	if !c.established() || c.clock < freshFor || c.roster.Joint() || c.change.done != nil {
+	if !c.established() || c.roster.Joint() || c.change.done != nil {
 		return nil
 	}
 	for _, m := range c.roster {

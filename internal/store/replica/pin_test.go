@@ -217,6 +217,16 @@ func TestAReplicaOutsideAPinLeadsNobody(t *testing.T) {
 	absent[0].wantWaiting("pinned")
 }
 
+func TestALeaderThatHasJustStartedKeepsThePin(t *testing.T) {
+	w, _, members, _ := pinnedWorld(t, 3)
+	for range 5 {
+		powerOff(members...)
+		start(members...)
+		w.wantCommitWithin(2 * time.Second)
+		w.run(2 * beat)
+	}
+}
+
 func TestASnapshotKeepsThePin(t *testing.T) {
 	w, _, members, _ := pinnedWorld(t, 3)
 	for _, n := range members {
