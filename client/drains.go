@@ -15,6 +15,7 @@ type DrainState string
 // The states of a drain.
 const (
 	DrainRunning DrainState = "running"
+	DrainQueued  DrainState = "queued" // it waits for the budget of hosts, and has cordoned nothing
 	DrainPaused  DrainState = "paused"
 	DrainSafe    DrainState = "safe"    // it has ended, and all that it names is safe to switch off now
 	DrainAborted DrainState = "aborted" // it was cancelled, or a host has been uncordoned, before or after its end
@@ -35,6 +36,7 @@ const (
 	WaitsForDrain      Obstacle = "other_drain"
 	WaitsForGroup      Obstacle = "group_held"
 	WaitsForPlan       Obstacle = "unplanned"
+	WaitsForBudget     Obstacle = "host_budget"
 )
 
 // A Wait is one reason why some of a drain's tasks are not moving.
@@ -205,11 +207,19 @@ type DrainStatus struct {
 	OpenDrains     int
 	BlockedDrains  []BlockedDrain
 	FailingTargets []FailingTarget
+	// HostBudget and HostsOut are as in Scheduler.
+	HostBudget, HostsOut int
+	// MeasuredHosts are the active ones that measure their memory, and FullHosts those of them that had under 1 GiB free.
+	MeasuredHosts, FullHosts int
 }
 
 func drainStatusFrom(s *perchv1.StatusResponse) DrainStatus {
 	return DrainStatus{
 		OpenDrains:     int(s.OpenDrains),
+		HostBudget:     int(s.HostBudget),
+		HostsOut:       int(s.HostsOut),
+		MeasuredHosts:  int(s.MeasuredHosts),
+		FullHosts:      int(s.FullHosts),
 		BlockedDrains:  each(s.BlockedDrains, func(d *perchv1.BlockedDrain) BlockedDrain { return BlockedDrain{d.Id, waitFrom(d.Wait)} }),
 		FailingTargets: each(s.FailingTargets, func(f *perchv1.FailingTarget) FailingTarget { return FailingTarget{f.Host, int(f.Failures), f.Detail} }),
 	}

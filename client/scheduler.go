@@ -33,12 +33,14 @@ type Scheduler struct {
 	Term              uint64 // zero before the first, and after a restore
 	Holder            string
 	ExplicitPlacement bool
+	// HostBudget is as in BudgetRequest, and HostsOut count against it now.
+	HostBudget, HostsOut int
 }
 
-// GetScheduler reads the term in force and the setting for placement.
+// GetScheduler reads the term in force and the cluster's settings.
 func (c *Client) GetScheduler(ctx context.Context) (Scheduler, error) {
 	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.GetScheduler, &perchv1.GetSchedulerRequest{})
-	return Scheduler{answer.GetTerm(), answer.GetHolder(), answer.GetExplicitPlacement()}, err
+	return Scheduler{answer.GetTerm(), answer.GetHolder(), answer.GetExplicitPlacement(), int(answer.GetHostBudget()), int(answer.GetHostsOut())}, err
 }
 
 // A PlacementRequest forbids the store to choose hosts for tasks, or allows it again.
@@ -50,6 +52,23 @@ type PlacementRequest struct {
 // SetPlacement changes the setting for the whole cluster.
 func (c *Client) SetPlacement(ctx context.Context, r PlacementRequest) error {
 	_, err := unary(ctx, c.newWrite(r.RequestID), perchv1.StoreServiceClient.SetPlacement, &perchv1.SetPlacementRequest{Explicit: r.Explicit})
+	return err
+}
+
+// A BudgetRequest limits the hosts that are being drained, or are safe to switch off and have not been uncordoned or
+// retired. A drain that would pass the limit is queued, unless it has a deadline.
+type BudgetRequest struct {
+	RequestID string // see MoveRequest
+	Hosts     int    // zero removes the limit
+}
+
+// SetHostBudget changes the setting for the whole cluster. Drains that have begun go on.
+func (c *Client) SetHostBudget(ctx context.Context, r BudgetRequest) error {
+	hosts, err := count32("the budget of hosts", r.Hosts)
+	if err != nil {
+		return err
+	}
+	_, err = unary(ctx, c.newWrite(r.RequestID), perchv1.StoreServiceClient.SetHostBudget, &perchv1.SetHostBudgetRequest{Hosts: hosts})
 	return err
 }
 

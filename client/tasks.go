@@ -39,6 +39,8 @@ type Task struct {
 	CheckpointHost string
 	// Unconfirmed says that Host has yet to rejoin a store that lost history, so the task may have left it since.
 	Unconfirmed bool
+	// SpreadGroup is as in TaskGroup. Only GetTask, FindTask and ListTasks give it.
+	SpreadGroup string
 }
 
 // An OpenMove is a move that has begun and not ended.
@@ -62,6 +64,7 @@ func taskFrom(t *perchv1.Task) Task {
 
 		CheckpointHost: t.GetCheckpointHost(),
 		Unconfirmed:    t.GetUnconfirmed(),
+		SpreadGroup:    t.GetSpreadGroup(),
 	}
 	if t.GetMove() != nil {
 		task.Move = new(openMoveFrom(t.Move))
@@ -86,6 +89,8 @@ type TaskGroup struct {
 	Name string
 	// Tenant is whose the tasks are, for good.
 	Tenant addr.Tenant
+	// SpreadGroup, if set, names tasks of that tenant which the store keeps in separate racks, or else on separate hosts.
+	SpreadGroup string
 }
 
 // A CreateRequest creates every task of every group, or none.
@@ -141,6 +146,7 @@ func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, err
 		}
 		request.Groups = append(request.Groups, &perchv1.TaskGroup{
 			Kind: g.Kind, Args: g.Args, Count: new(max(count, 1)), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: g.Name, Tenant: string(g.Tenant),
+			SpreadGroup: g.SpreadGroup,
 		})
 	}
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.CreateTasks, request)
@@ -260,6 +266,9 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 		t := Task{Mapping: m, State: TaskRunning, Host: d.Names[d.Hosts[i]], Kind: d.Names[d.Kinds[i]], Move: moves[m.ID]}
 		if len(d.TaskNames) > 0 {
 			t.Name = d.TaskNames[i]
+		}
+		if i < len(d.SpreadGroups) {
+			t.SpreadGroup = d.SpreadGroups[i]
 		}
 		if len(d.Tenants) > 0 {
 			t.Tenant = addr.Tenant(d.Tenants[i])

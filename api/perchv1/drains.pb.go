@@ -31,6 +31,8 @@ const (
 	DrainState_DRAIN_STATE_SAFE DrainState = 3
 	// It was cancelled, or one of its hosts has been uncordoned, before or after its end.
 	DrainState_DRAIN_STATE_ABORTED DrainState = 4
+	// It waits for the cluster's budget of hosts, and has cordoned nothing.
+	DrainState_DRAIN_STATE_QUEUED DrainState = 5
 )
 
 // Enum value maps for DrainState.
@@ -41,6 +43,7 @@ var (
 		2: "DRAIN_STATE_PAUSED",
 		3: "DRAIN_STATE_SAFE",
 		4: "DRAIN_STATE_ABORTED",
+		5: "DRAIN_STATE_QUEUED",
 	}
 	DrainState_value = map[string]int32{
 		"DRAIN_STATE_UNSPECIFIED": 0,
@@ -48,6 +51,7 @@ var (
 		"DRAIN_STATE_PAUSED":      2,
 		"DRAIN_STATE_SAFE":        3,
 		"DRAIN_STATE_ABORTED":     4,
+		"DRAIN_STATE_QUEUED":      5,
 	}
 )
 
@@ -1402,14 +1406,15 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\buncordon\x18\x03 \x01(\bR\buncordon\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"?\n" +
 	"\x13CancelDrainResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result*\x89\x01\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result*\xa1\x01\n" +
 	"\n" +
 	"DrainState\x12\x1b\n" +
 	"\x17DRAIN_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DRAIN_STATE_RUNNING\x10\x01\x12\x16\n" +
 	"\x12DRAIN_STATE_PAUSED\x10\x02\x12\x14\n" +
 	"\x10DRAIN_STATE_SAFE\x10\x03\x12\x17\n" +
-	"\x13DRAIN_STATE_ABORTED\x10\x04*n\n" +
+	"\x13DRAIN_STATE_ABORTED\x10\x04\x12\x16\n" +
+	"\x12DRAIN_STATE_QUEUED\x10\x05*n\n" +
 	"\n" +
 	"MoveMethod\x12\x1b\n" +
 	"\x17MOVE_METHOD_UNSPECIFIED\x10\x00\x12\x14\n" +

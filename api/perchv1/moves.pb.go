@@ -98,6 +98,8 @@ const (
 	Obstacle_OBSTACLE_OVERDUE Obstacle = 9
 	// The host keeps a lost task's checkpoint, until that task is restarted or deleted.
 	Obstacle_OBSTACLE_CHECKPOINT Obstacle = 10
+	// The drain would pass the cluster's budget of hosts.
+	Obstacle_OBSTACLE_HOST_BUDGET Obstacle = 11
 )
 
 // Enum value maps for Obstacle.
@@ -114,6 +116,7 @@ var (
 		8:  "OBSTACLE_UNPLANNED",
 		9:  "OBSTACLE_OVERDUE",
 		10: "OBSTACLE_CHECKPOINT",
+		11: "OBSTACLE_HOST_BUDGET",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_UNSPECIFIED": 0,
@@ -127,6 +130,7 @@ var (
 		"OBSTACLE_UNPLANNED":   8,
 		"OBSTACLE_OVERDUE":     9,
 		"OBSTACLE_CHECKPOINT":  10,
+		"OBSTACLE_HOST_BUDGET": 11,
 	}
 )
 
@@ -2203,7 +2207,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x16DRAIN_MODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDRAIN_MODE_ALL\x10\x01\x12\x16\n" +
 	"\x12DRAIN_MODE_PLANNED\x10\x02\x12\x13\n" +
-	"\x0fDRAIN_MODE_WAIT\x10\x03*\x95\x02\n" +
+	"\x0fDRAIN_MODE_WAIT\x10\x03*\xaf\x02\n" +
 	"\bObstacle\x12\x18\n" +
 	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OBSTACLE_NO_ROUTER\x10\x01\x12\x18\n" +
@@ -2216,7 +2220,8 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x12OBSTACLE_UNPLANNED\x10\b\x12\x14\n" +
 	"\x10OBSTACLE_OVERDUE\x10\t\x12\x17\n" +
 	"\x13OBSTACLE_CHECKPOINT\x10\n" +
-	"B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x12\x18\n" +
+	"\x14OBSTACLE_HOST_BUDGET\x10\vB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_moves_proto_rawDescOnce sync.Once

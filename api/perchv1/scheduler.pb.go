@@ -181,8 +181,11 @@ type GetSchedulerResponse struct {
 	Term              uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Holder            string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	ExplicitPlacement bool   `protobuf:"varint,3,opt,name=explicit_placement,json=explicitPlacement,proto3" json:"explicit_placement,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See SetHostBudgetRequest. hosts_out count against it now.
+	HostBudget    uint32 `protobuf:"varint,4,opt,name=host_budget,json=hostBudget,proto3" json:"host_budget,omitempty"`
+	HostsOut      uint32 `protobuf:"varint,5,opt,name=hosts_out,json=hostsOut,proto3" json:"hosts_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSchedulerResponse) Reset() {
@@ -234,6 +237,20 @@ func (x *GetSchedulerResponse) GetExplicitPlacement() bool {
 		return x.ExplicitPlacement
 	}
 	return false
+}
+
+func (x *GetSchedulerResponse) GetHostBudget() uint32 {
+	if x != nil {
+		return x.HostBudget
+	}
+	return 0
+}
+
+func (x *GetSchedulerResponse) GetHostsOut() uint32 {
+	if x != nil {
+		return x.HostsOut
+	}
+	return 0
 }
 
 type SetPlacementRequest struct {
@@ -343,6 +360,114 @@ func (x *SetPlacementResponse) GetResult() *Result {
 	return nil
 }
 
+// Limits the hosts that are being drained, or are safe to switch off and have not been uncordoned or retired.
+// A drain that would pass it is queued, unless it has a deadline. Drains that have begun go on.
+type SetHostBudgetRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Zero removes the limit.
+	Hosts uint32 `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHostBudgetRequest) Reset() {
+	*x = SetHostBudgetRequest{}
+	mi := &file_perch_v1_scheduler_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHostBudgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHostBudgetRequest) ProtoMessage() {}
+
+func (x *SetHostBudgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_scheduler_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHostBudgetRequest.ProtoReflect.Descriptor instead.
+func (*SetHostBudgetRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_scheduler_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetHostBudgetRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetHostBudgetRequest) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *SetHostBudgetRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type SetHostBudgetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHostBudgetResponse) Reset() {
+	*x = SetHostBudgetResponse{}
+	mi := &file_perch_v1_scheduler_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHostBudgetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHostBudgetResponse) ProtoMessage() {}
+
+func (x *SetHostBudgetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_scheduler_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHostBudgetResponse.ProtoReflect.Descriptor instead.
+func (*SetHostBudgetResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_scheduler_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetHostBudgetResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 var File_perch_v1_scheduler_proto protoreflect.FileDescriptor
 
 const file_perch_v1_scheduler_proto_rawDesc = "" +
@@ -357,17 +482,27 @@ const file_perch_v1_scheduler_proto_rawDesc = "" +
 	"\x11BeginTermResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x15\n" +
-	"\x13GetSchedulerRequest\"q\n" +
+	"\x13GetSchedulerRequest\"\xaf\x01\n" +
 	"\x14GetSchedulerResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12-\n" +
-	"\x12explicit_placement\x18\x03 \x01(\bR\x11explicitPlacement\"d\n" +
+	"\x12explicit_placement\x18\x03 \x01(\bR\x11explicitPlacement\x12\x1f\n" +
+	"\vhost_budget\x18\x04 \x01(\rR\n" +
+	"hostBudget\x12\x1b\n" +
+	"\thosts_out\x18\x05 \x01(\rR\bhostsOut\"d\n" +
 	"\x13SetPlacementRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bexplicit\x18\x02 \x01(\bR\bexplicit\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"@\n" +
 	"\x14SetPlacementResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"_\n" +
+	"\x14SetHostBudgetRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"A\n" +
+	"\x15SetHostBudgetResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06resultB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
@@ -382,24 +517,27 @@ func file_perch_v1_scheduler_proto_rawDescGZIP() []byte {
 	return file_perch_v1_scheduler_proto_rawDescData
 }
 
-var file_perch_v1_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_perch_v1_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_perch_v1_scheduler_proto_goTypes = []any{
-	(*BeginTermRequest)(nil),     // 0: perch.v1.BeginTermRequest
-	(*BeginTermResponse)(nil),    // 1: perch.v1.BeginTermResponse
-	(*GetSchedulerRequest)(nil),  // 2: perch.v1.GetSchedulerRequest
-	(*GetSchedulerResponse)(nil), // 3: perch.v1.GetSchedulerResponse
-	(*SetPlacementRequest)(nil),  // 4: perch.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil), // 5: perch.v1.SetPlacementResponse
-	(*Result)(nil),               // 6: perch.v1.Result
+	(*BeginTermRequest)(nil),      // 0: perch.v1.BeginTermRequest
+	(*BeginTermResponse)(nil),     // 1: perch.v1.BeginTermResponse
+	(*GetSchedulerRequest)(nil),   // 2: perch.v1.GetSchedulerRequest
+	(*GetSchedulerResponse)(nil),  // 3: perch.v1.GetSchedulerResponse
+	(*SetPlacementRequest)(nil),   // 4: perch.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),  // 5: perch.v1.SetPlacementResponse
+	(*SetHostBudgetRequest)(nil),  // 6: perch.v1.SetHostBudgetRequest
+	(*SetHostBudgetResponse)(nil), // 7: perch.v1.SetHostBudgetResponse
+	(*Result)(nil),                // 8: perch.v1.Result
 }
 var file_perch_v1_scheduler_proto_depIdxs = []int32{
-	6, // 0: perch.v1.BeginTermResponse.result:type_name -> perch.v1.Result
-	6, // 1: perch.v1.SetPlacementResponse.result:type_name -> perch.v1.Result
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 0: perch.v1.BeginTermResponse.result:type_name -> perch.v1.Result
+	8, // 1: perch.v1.SetPlacementResponse.result:type_name -> perch.v1.Result
+	8, // 2: perch.v1.SetHostBudgetResponse.result:type_name -> perch.v1.Result
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_scheduler_proto_init() }
@@ -415,7 +553,7 @@ func file_perch_v1_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_scheduler_proto_rawDesc), len(file_perch_v1_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -278,6 +278,12 @@ type StatusResponse struct {
 	// Only the leader knows these two. It lists at most 100 of each.
 	BlockedDrains  []*BlockedDrain  `protobuf:"bytes,31,rep,name=blocked_drains,json=blockedDrains,proto3" json:"blocked_drains,omitempty"`
 	FailingTargets []*FailingTarget `protobuf:"bytes,32,rep,name=failing_targets,json=failingTargets,proto3" json:"failing_targets,omitempty"`
+	// As in GetSchedulerResponse.
+	HostBudget uint32 `protobuf:"varint,33,opt,name=host_budget,json=hostBudget,proto3" json:"host_budget,omitempty"`
+	HostsOut   uint32 `protobuf:"varint,34,opt,name=hosts_out,json=hostsOut,proto3" json:"hosts_out,omitempty"`
+	// The active hosts that measure their memory, and those of them that had under 1 GiB free. Only the leader knows.
+	MeasuredHosts uint32 `protobuf:"varint,35,opt,name=measured_hosts,json=measuredHosts,proto3" json:"measured_hosts,omitempty"`
+	FullHosts     uint32 `protobuf:"varint,36,opt,name=full_hosts,json=fullHosts,proto3" json:"full_hosts,omitempty"`
 	// Unset in release 0.4.
 	Versions      *Versions `protobuf:"bytes,45,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -438,6 +444,34 @@ func (x *StatusResponse) GetFailingTargets() []*FailingTarget {
 		return x.FailingTargets
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetHostBudget() uint32 {
+	if x != nil {
+		return x.HostBudget
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetHostsOut() uint32 {
+	if x != nil {
+		return x.HostsOut
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetMeasuredHosts() uint32 {
+	if x != nil {
+		return x.MeasuredHosts
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFullHosts() uint32 {
+	if x != nil {
+		return x.FullHosts
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetVersions() *Versions {
@@ -874,7 +908,7 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\frequest_date\x18\x03 \x01(\tR\vrequestDate\"\x0f\n" +
-	"\rStatusRequest\"\xf5\x05\n" +
+	"\rStatusRequest\"\xf9\x06\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -897,7 +931,13 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\vopen_drains\x18\x1e \x01(\rR\n" +
 	"openDrains\x12=\n" +
 	"\x0eblocked_drains\x18\x1f \x03(\v2\x16.perch.v1.BlockedDrainR\rblockedDrains\x12@\n" +
-	"\x0ffailing_targets\x18  \x03(\v2\x17.perch.v1.FailingTargetR\x0efailingTargets\x12.\n" +
+	"\x0ffailing_targets\x18  \x03(\v2\x17.perch.v1.FailingTargetR\x0efailingTargets\x12\x1f\n" +
+	"\vhost_budget\x18! \x01(\rR\n" +
+	"hostBudget\x12\x1b\n" +
+	"\thosts_out\x18\" \x01(\rR\bhostsOut\x12%\n" +
+	"\x0emeasured_hosts\x18# \x01(\rR\rmeasuredHosts\x12\x1d\n" +
+	"\n" +
+	"full_hosts\x18$ \x01(\rR\tfullHosts\x12.\n" +
 	"\bversions\x18- \x01(\v2\x12.perch.v1.VersionsR\bversions\"G\n" +
 	"\fBlockedDrain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +

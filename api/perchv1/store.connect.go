@@ -75,6 +75,9 @@ const (
 	StoreServiceRestartTasksProcedure = "/perch.v1.StoreService/RestartTasks"
 	// StoreServiceNameTaskProcedure is the fully-qualified name of the StoreService's NameTask RPC.
 	StoreServiceNameTaskProcedure = "/perch.v1.StoreService/NameTask"
+	// StoreServiceSetSpreadGroupProcedure is the fully-qualified name of the StoreService's
+	// SetSpreadGroup RPC.
+	StoreServiceSetSpreadGroupProcedure = "/perch.v1.StoreService/SetSpreadGroup"
 	// StoreServiceTaskHistoryProcedure is the fully-qualified name of the StoreService's TaskHistory
 	// RPC.
 	StoreServiceTaskHistoryProcedure = "/perch.v1.StoreService/TaskHistory"
@@ -117,6 +120,9 @@ const (
 	// StoreServiceSetPlacementProcedure is the fully-qualified name of the StoreService's SetPlacement
 	// RPC.
 	StoreServiceSetPlacementProcedure = "/perch.v1.StoreService/SetPlacement"
+	// StoreServiceSetHostBudgetProcedure is the fully-qualified name of the StoreService's
+	// SetHostBudget RPC.
+	StoreServiceSetHostBudgetProcedure = "/perch.v1.StoreService/SetHostBudget"
 	// StoreServiceGetLeaderProcedure is the fully-qualified name of the StoreService's GetLeader RPC.
 	StoreServiceGetLeaderProcedure = "/perch.v1.StoreService/GetLeader"
 	// StoreServiceStatusProcedure is the fully-qualified name of the StoreService's Status RPC.
@@ -184,6 +190,7 @@ type StoreServiceClient interface {
 	RestartTasks(context.Context, *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error)
 	// Gives a task a name, or removes it. Wherever a request has a task's address, it may have its name instead.
 	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
+	SetSpreadGroup(context.Context, *connect.Request[SetSpreadGroupRequest]) (*connect.Response[SetSpreadGroupResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Asks a host what each of its tasks has sent and received. Any replica answers, with no majority.
@@ -218,6 +225,7 @@ type StoreServiceClient interface {
 	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
 	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
 	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
+	SetHostBudget(context.Context, *connect.Request[SetHostBudgetRequest]) (*connect.Response[SetHostBudgetResponse], error)
 	// Names the leader, or waits for a new one.
 	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
@@ -361,6 +369,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("NameTask")),
 			connect.WithClientOptions(opts...),
 		),
+		setSpreadGroup: connect.NewClient[SetSpreadGroupRequest, SetSpreadGroupResponse](
+			httpClient,
+			baseURL+StoreServiceSetSpreadGroupProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("SetSpreadGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		taskHistory: connect.NewClient[TaskHistoryRequest, TaskHistoryResponse](
 			httpClient,
 			baseURL+StoreServiceTaskHistoryProcedure,
@@ -467,6 +481,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceSetPlacementProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("SetPlacement")),
+			connect.WithClientOptions(opts...),
+		),
+		setHostBudget: connect.NewClient[SetHostBudgetRequest, SetHostBudgetResponse](
+			httpClient,
+			baseURL+StoreServiceSetHostBudgetProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("SetHostBudget")),
 			connect.WithClientOptions(opts...),
 		),
 		getLeader: connect.NewClient[GetLeaderRequest, GetLeaderResponse](
@@ -581,6 +601,7 @@ type storeServiceClient struct {
 	restartTask     *connect.Client[RestartTaskRequest, RestartTaskResponse]
 	restartTasks    *connect.Client[RestartTasksRequest, RestartTasksResponse]
 	nameTask        *connect.Client[NameTaskRequest, NameTaskResponse]
+	setSpreadGroup  *connect.Client[SetSpreadGroupRequest, SetSpreadGroupResponse]
 	taskHistory     *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
 	getTraffic      *connect.Client[GetTrafficRequest, GetTrafficResponse]
 	watch           *connect.Client[WatchRequest, WatchResponse]
@@ -599,6 +620,7 @@ type storeServiceClient struct {
 	beginTerm       *connect.Client[BeginTermRequest, BeginTermResponse]
 	getScheduler    *connect.Client[GetSchedulerRequest, GetSchedulerResponse]
 	setPlacement    *connect.Client[SetPlacementRequest, SetPlacementResponse]
+	setHostBudget   *connect.Client[SetHostBudgetRequest, SetHostBudgetResponse]
 	getLeader       *connect.Client[GetLeaderRequest, GetLeaderResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
 	vouch           *connect.Client[VouchRequest, VouchResponse]
@@ -701,6 +723,11 @@ func (c *storeServiceClient) NameTask(ctx context.Context, req *connect.Request[
 	return c.nameTask.CallUnary(ctx, req)
 }
 
+// SetSpreadGroup calls perch.v1.StoreService.SetSpreadGroup.
+func (c *storeServiceClient) SetSpreadGroup(ctx context.Context, req *connect.Request[SetSpreadGroupRequest]) (*connect.Response[SetSpreadGroupResponse], error) {
+	return c.setSpreadGroup.CallUnary(ctx, req)
+}
+
 // TaskHistory calls perch.v1.StoreService.TaskHistory.
 func (c *storeServiceClient) TaskHistory(ctx context.Context, req *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
 	return c.taskHistory.CallUnary(ctx, req)
@@ -789,6 +816,11 @@ func (c *storeServiceClient) GetScheduler(ctx context.Context, req *connect.Requ
 // SetPlacement calls perch.v1.StoreService.SetPlacement.
 func (c *storeServiceClient) SetPlacement(ctx context.Context, req *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error) {
 	return c.setPlacement.CallUnary(ctx, req)
+}
+
+// SetHostBudget calls perch.v1.StoreService.SetHostBudget.
+func (c *storeServiceClient) SetHostBudget(ctx context.Context, req *connect.Request[SetHostBudgetRequest]) (*connect.Response[SetHostBudgetResponse], error) {
+	return c.setHostBudget.CallUnary(ctx, req)
 }
 
 // GetLeader calls perch.v1.StoreService.GetLeader.
@@ -895,6 +927,7 @@ type StoreServiceHandler interface {
 	RestartTasks(context.Context, *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error)
 	// Gives a task a name, or removes it. Wherever a request has a task's address, it may have its name instead.
 	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
+	SetSpreadGroup(context.Context, *connect.Request[SetSpreadGroupRequest]) (*connect.Response[SetSpreadGroupResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Asks a host what each of its tasks has sent and received. Any replica answers, with no majority.
@@ -929,6 +962,7 @@ type StoreServiceHandler interface {
 	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
 	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
 	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
+	SetHostBudget(context.Context, *connect.Request[SetHostBudgetRequest]) (*connect.Response[SetHostBudgetResponse], error)
 	// Names the leader, or waits for a new one.
 	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
@@ -1068,6 +1102,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("NameTask")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceSetSpreadGroupHandler := connect.NewUnaryHandler(
+		StoreServiceSetSpreadGroupProcedure,
+		svc.SetSpreadGroup,
+		connect.WithSchema(storeServiceMethods.ByName("SetSpreadGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceTaskHistoryHandler := connect.NewUnaryHandler(
 		StoreServiceTaskHistoryProcedure,
 		svc.TaskHistory,
@@ -1174,6 +1214,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceSetPlacementProcedure,
 		svc.SetPlacement,
 		connect.WithSchema(storeServiceMethods.ByName("SetPlacement")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceSetHostBudgetHandler := connect.NewUnaryHandler(
+		StoreServiceSetHostBudgetProcedure,
+		svc.SetHostBudget,
+		connect.WithSchema(storeServiceMethods.ByName("SetHostBudget")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceGetLeaderHandler := connect.NewUnaryHandler(
@@ -1302,6 +1348,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceRestartTasksHandler.ServeHTTP(w, r)
 		case StoreServiceNameTaskProcedure:
 			storeServiceNameTaskHandler.ServeHTTP(w, r)
+		case StoreServiceSetSpreadGroupProcedure:
+			storeServiceSetSpreadGroupHandler.ServeHTTP(w, r)
 		case StoreServiceTaskHistoryProcedure:
 			storeServiceTaskHistoryHandler.ServeHTTP(w, r)
 		case StoreServiceGetTrafficProcedure:
@@ -1338,6 +1386,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetSchedulerHandler.ServeHTTP(w, r)
 		case StoreServiceSetPlacementProcedure:
 			storeServiceSetPlacementHandler.ServeHTTP(w, r)
+		case StoreServiceSetHostBudgetProcedure:
+			storeServiceSetHostBudgetHandler.ServeHTTP(w, r)
 		case StoreServiceGetLeaderProcedure:
 			storeServiceGetLeaderHandler.ServeHTTP(w, r)
 		case StoreServiceStatusProcedure:
@@ -1445,6 +1495,10 @@ func (UnimplementedStoreServiceHandler) NameTask(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.NameTask is not implemented"))
 }
 
+func (UnimplementedStoreServiceHandler) SetSpreadGroup(context.Context, *connect.Request[SetSpreadGroupRequest]) (*connect.Response[SetSpreadGroupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SetSpreadGroup is not implemented"))
+}
+
 func (UnimplementedStoreServiceHandler) TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.TaskHistory is not implemented"))
 }
@@ -1515,6 +1569,10 @@ func (UnimplementedStoreServiceHandler) GetScheduler(context.Context, *connect.R
 
 func (UnimplementedStoreServiceHandler) SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SetPlacement is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) SetHostBudget(context.Context, *connect.Request[SetHostBudgetRequest]) (*connect.Response[SetHostBudgetResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SetHostBudget is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error) {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/traffic.proto\x1a\x16perch/v1/upgrade.proto2\xa3\x1c\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/traffic.proto\x1a\x16perch/v1/upgrade.proto2\xca\x1d\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -42,7 +42,8 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\x05Batch\x12\x16.perch.v1.BatchRequest\x1a\x17.perch.v1.BatchResponse0\x01\x12J\n" +
 	"\vRestartTask\x12\x1c.perch.v1.RestartTaskRequest\x1a\x1d.perch.v1.RestartTaskResponse\x12M\n" +
 	"\fRestartTasks\x12\x1d.perch.v1.RestartTasksRequest\x1a\x1e.perch.v1.RestartTasksResponse\x12A\n" +
-	"\bNameTask\x12\x19.perch.v1.NameTaskRequest\x1a\x1a.perch.v1.NameTaskResponse\x12J\n" +
+	"\bNameTask\x12\x19.perch.v1.NameTaskRequest\x1a\x1a.perch.v1.NameTaskResponse\x12S\n" +
+	"\x0eSetSpreadGroup\x12\x1f.perch.v1.SetSpreadGroupRequest\x1a .perch.v1.SetSpreadGroupResponse\x12J\n" +
 	"\vTaskHistory\x12\x1c.perch.v1.TaskHistoryRequest\x1a\x1d.perch.v1.TaskHistoryResponse\x12G\n" +
 	"\n" +
 	"GetTraffic\x12\x1b.perch.v1.GetTrafficRequest\x1a\x1c.perch.v1.GetTrafficResponse\x12:\n" +
@@ -67,7 +68,8 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\fListPeerings\x12\x1d.perch.v1.ListPeeringsRequest\x1a\x1e.perch.v1.ListPeeringsResponse\x12D\n" +
 	"\tBeginTerm\x12\x1a.perch.v1.BeginTermRequest\x1a\x1b.perch.v1.BeginTermResponse\x12M\n" +
 	"\fGetScheduler\x12\x1d.perch.v1.GetSchedulerRequest\x1a\x1e.perch.v1.GetSchedulerResponse\x12M\n" +
-	"\fSetPlacement\x12\x1d.perch.v1.SetPlacementRequest\x1a\x1e.perch.v1.SetPlacementResponse\x12D\n" +
+	"\fSetPlacement\x12\x1d.perch.v1.SetPlacementRequest\x1a\x1e.perch.v1.SetPlacementResponse\x12P\n" +
+	"\rSetHostBudget\x12\x1e.perch.v1.SetHostBudgetRequest\x1a\x1f.perch.v1.SetHostBudgetResponse\x12D\n" +
 	"\tGetLeader\x12\x1a.perch.v1.GetLeaderRequest\x1a\x1b.perch.v1.GetLeaderResponse\x12;\n" +
 	"\x06Status\x12\x17.perch.v1.StatusRequest\x1a\x18.perch.v1.StatusResponse\x128\n" +
 	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12V\n" +
@@ -103,193 +105,201 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*RestartTaskRequest)(nil),      // 14: perch.v1.RestartTaskRequest
 	(*RestartTasksRequest)(nil),     // 15: perch.v1.RestartTasksRequest
 	(*NameTaskRequest)(nil),         // 16: perch.v1.NameTaskRequest
-	(*TaskHistoryRequest)(nil),      // 17: perch.v1.TaskHistoryRequest
-	(*GetTrafficRequest)(nil),       // 18: perch.v1.GetTrafficRequest
-	(*WatchRequest)(nil),            // 19: perch.v1.WatchRequest
-	(*MoveRequest)(nil),             // 20: perch.v1.MoveRequest
-	(*CancelMoveRequest)(nil),       // 21: perch.v1.CancelMoveRequest
-	(*DrainRequest)(nil),            // 22: perch.v1.DrainRequest
-	(*WatchDrainRequest)(nil),       // 23: perch.v1.WatchDrainRequest
-	(*GetDrainRequest)(nil),         // 24: perch.v1.GetDrainRequest
-	(*ListDrainsRequest)(nil),       // 25: perch.v1.ListDrainsRequest
-	(*UpdateDrainRequest)(nil),      // 26: perch.v1.UpdateDrainRequest
-	(*CancelDrainRequest)(nil),      // 27: perch.v1.CancelDrainRequest
-	(*SetPeeringRequest)(nil),       // 28: perch.v1.SetPeeringRequest
-	(*ListPeeringsRequest)(nil),     // 29: perch.v1.ListPeeringsRequest
-	(*BeginTermRequest)(nil),        // 30: perch.v1.BeginTermRequest
-	(*GetSchedulerRequest)(nil),     // 31: perch.v1.GetSchedulerRequest
-	(*SetPlacementRequest)(nil),     // 32: perch.v1.SetPlacementRequest
-	(*GetLeaderRequest)(nil),        // 33: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),           // 34: perch.v1.StatusRequest
-	(*VouchRequest)(nil),            // 35: perch.v1.VouchRequest
-	(*CreateJoinTokenRequest)(nil),  // 36: perch.v1.CreateJoinTokenRequest
-	(*JoinRequest)(nil),             // 37: perch.v1.JoinRequest
-	(*RevokeHostRequest)(nil),       // 38: perch.v1.RevokeHostRequest
-	(*GetKeyRotationRequest)(nil),   // 39: perch.v1.GetKeyRotationRequest
-	(*FetchKeysRequest)(nil),        // 40: perch.v1.FetchKeysRequest
-	(*ShowCertificateRequest)(nil),  // 41: perch.v1.ShowCertificateRequest
-	(*FinishUpgradeRequest)(nil),    // 42: perch.v1.FinishUpgradeRequest
-	(*ChangeReplicasRequest)(nil),   // 43: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),           // 44: perch.v1.BackupRequest
-	(*FollowBackupRequest)(nil),     // 45: perch.v1.FollowBackupRequest
-	(*ReconcileRequest)(nil),        // 46: perch.v1.ReconcileRequest
-	(*ReopenRequest)(nil),           // 47: perch.v1.ReopenRequest
-	(*RegisterHostResponse)(nil),    // 48: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil),  // 49: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),    // 50: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),       // 51: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),          // 52: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),        // 53: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),       // 54: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),     // 55: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),     // 56: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),         // 57: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),       // 58: perch.v1.ListTasksResponse
-	(*ListOwnedTasksResponse)(nil),  // 59: perch.v1.ListOwnedTasksResponse
-	(*DeleteTasksResponse)(nil),     // 60: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),           // 61: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),     // 62: perch.v1.RestartTaskResponse
-	(*RestartTasksResponse)(nil),    // 63: perch.v1.RestartTasksResponse
-	(*NameTaskResponse)(nil),        // 64: perch.v1.NameTaskResponse
-	(*TaskHistoryResponse)(nil),     // 65: perch.v1.TaskHistoryResponse
-	(*GetTrafficResponse)(nil),      // 66: perch.v1.GetTrafficResponse
-	(*WatchResponse)(nil),           // 67: perch.v1.WatchResponse
-	(*MoveResponse)(nil),            // 68: perch.v1.MoveResponse
-	(*CancelMoveResponse)(nil),      // 69: perch.v1.CancelMoveResponse
-	(*DrainResponse)(nil),           // 70: perch.v1.DrainResponse
-	(*StartDrainResponse)(nil),      // 71: perch.v1.StartDrainResponse
-	(*CheckDrainResponse)(nil),      // 72: perch.v1.CheckDrainResponse
-	(*GetDrainResponse)(nil),        // 73: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),      // 74: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),     // 75: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),     // 76: perch.v1.CancelDrainResponse
-	(*SetPeeringResponse)(nil),      // 77: perch.v1.SetPeeringResponse
-	(*ListPeeringsResponse)(nil),    // 78: perch.v1.ListPeeringsResponse
-	(*BeginTermResponse)(nil),       // 79: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),    // 80: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),    // 81: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),       // 82: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),          // 83: perch.v1.StatusResponse
-	(*VouchResponse)(nil),           // 84: perch.v1.VouchResponse
-	(*CreateJoinTokenResponse)(nil), // 85: perch.v1.CreateJoinTokenResponse
-	(*JoinResponse)(nil),            // 86: perch.v1.JoinResponse
-	(*RevokeHostResponse)(nil),      // 87: perch.v1.RevokeHostResponse
-	(*GetKeyRotationResponse)(nil),  // 88: perch.v1.GetKeyRotationResponse
-	(*FetchKeysResponse)(nil),       // 89: perch.v1.FetchKeysResponse
-	(*ShowCertificateResponse)(nil), // 90: perch.v1.ShowCertificateResponse
-	(*FinishUpgradeResponse)(nil),   // 91: perch.v1.FinishUpgradeResponse
-	(*ChangeReplicasResponse)(nil),  // 92: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),          // 93: perch.v1.BackupResponse
-	(*FollowBackupResponse)(nil),    // 94: perch.v1.FollowBackupResponse
-	(*ReconcileResponse)(nil),       // 95: perch.v1.ReconcileResponse
-	(*ReopenResponse)(nil),          // 96: perch.v1.ReopenResponse
+	(*SetSpreadGroupRequest)(nil),   // 17: perch.v1.SetSpreadGroupRequest
+	(*TaskHistoryRequest)(nil),      // 18: perch.v1.TaskHistoryRequest
+	(*GetTrafficRequest)(nil),       // 19: perch.v1.GetTrafficRequest
+	(*WatchRequest)(nil),            // 20: perch.v1.WatchRequest
+	(*MoveRequest)(nil),             // 21: perch.v1.MoveRequest
+	(*CancelMoveRequest)(nil),       // 22: perch.v1.CancelMoveRequest
+	(*DrainRequest)(nil),            // 23: perch.v1.DrainRequest
+	(*WatchDrainRequest)(nil),       // 24: perch.v1.WatchDrainRequest
+	(*GetDrainRequest)(nil),         // 25: perch.v1.GetDrainRequest
+	(*ListDrainsRequest)(nil),       // 26: perch.v1.ListDrainsRequest
+	(*UpdateDrainRequest)(nil),      // 27: perch.v1.UpdateDrainRequest
+	(*CancelDrainRequest)(nil),      // 28: perch.v1.CancelDrainRequest
+	(*SetPeeringRequest)(nil),       // 29: perch.v1.SetPeeringRequest
+	(*ListPeeringsRequest)(nil),     // 30: perch.v1.ListPeeringsRequest
+	(*BeginTermRequest)(nil),        // 31: perch.v1.BeginTermRequest
+	(*GetSchedulerRequest)(nil),     // 32: perch.v1.GetSchedulerRequest
+	(*SetPlacementRequest)(nil),     // 33: perch.v1.SetPlacementRequest
+	(*SetHostBudgetRequest)(nil),    // 34: perch.v1.SetHostBudgetRequest
+	(*GetLeaderRequest)(nil),        // 35: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),           // 36: perch.v1.StatusRequest
+	(*VouchRequest)(nil),            // 37: perch.v1.VouchRequest
+	(*CreateJoinTokenRequest)(nil),  // 38: perch.v1.CreateJoinTokenRequest
+	(*JoinRequest)(nil),             // 39: perch.v1.JoinRequest
+	(*RevokeHostRequest)(nil),       // 40: perch.v1.RevokeHostRequest
+	(*GetKeyRotationRequest)(nil),   // 41: perch.v1.GetKeyRotationRequest
+	(*FetchKeysRequest)(nil),        // 42: perch.v1.FetchKeysRequest
+	(*ShowCertificateRequest)(nil),  // 43: perch.v1.ShowCertificateRequest
+	(*FinishUpgradeRequest)(nil),    // 44: perch.v1.FinishUpgradeRequest
+	(*ChangeReplicasRequest)(nil),   // 45: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),           // 46: perch.v1.BackupRequest
+	(*FollowBackupRequest)(nil),     // 47: perch.v1.FollowBackupRequest
+	(*ReconcileRequest)(nil),        // 48: perch.v1.ReconcileRequest
+	(*ReopenRequest)(nil),           // 49: perch.v1.ReopenRequest
+	(*RegisterHostResponse)(nil),    // 50: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil),  // 51: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),    // 52: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),       // 53: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),          // 54: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),        // 55: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),       // 56: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),     // 57: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),     // 58: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),         // 59: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),       // 60: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil),  // 61: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),     // 62: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),           // 63: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),     // 64: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),    // 65: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),        // 66: perch.v1.NameTaskResponse
+	(*SetSpreadGroupResponse)(nil),  // 67: perch.v1.SetSpreadGroupResponse
+	(*TaskHistoryResponse)(nil),     // 68: perch.v1.TaskHistoryResponse
+	(*GetTrafficResponse)(nil),      // 69: perch.v1.GetTrafficResponse
+	(*WatchResponse)(nil),           // 70: perch.v1.WatchResponse
+	(*MoveResponse)(nil),            // 71: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),      // 72: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),           // 73: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),      // 74: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),      // 75: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),        // 76: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),      // 77: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),     // 78: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),     // 79: perch.v1.CancelDrainResponse
+	(*SetPeeringResponse)(nil),      // 80: perch.v1.SetPeeringResponse
+	(*ListPeeringsResponse)(nil),    // 81: perch.v1.ListPeeringsResponse
+	(*BeginTermResponse)(nil),       // 82: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),    // 83: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),    // 84: perch.v1.SetPlacementResponse
+	(*SetHostBudgetResponse)(nil),   // 85: perch.v1.SetHostBudgetResponse
+	(*GetLeaderResponse)(nil),       // 86: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),          // 87: perch.v1.StatusResponse
+	(*VouchResponse)(nil),           // 88: perch.v1.VouchResponse
+	(*CreateJoinTokenResponse)(nil), // 89: perch.v1.CreateJoinTokenResponse
+	(*JoinResponse)(nil),            // 90: perch.v1.JoinResponse
+	(*RevokeHostResponse)(nil),      // 91: perch.v1.RevokeHostResponse
+	(*GetKeyRotationResponse)(nil),  // 92: perch.v1.GetKeyRotationResponse
+	(*FetchKeysResponse)(nil),       // 93: perch.v1.FetchKeysResponse
+	(*ShowCertificateResponse)(nil), // 94: perch.v1.ShowCertificateResponse
+	(*FinishUpgradeResponse)(nil),   // 95: perch.v1.FinishUpgradeResponse
+	(*ChangeReplicasResponse)(nil),  // 96: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),          // 97: perch.v1.BackupResponse
+	(*FollowBackupResponse)(nil),    // 98: perch.v1.FollowBackupResponse
+	(*ReconcileResponse)(nil),       // 99: perch.v1.ReconcileResponse
+	(*ReopenResponse)(nil),          // 100: perch.v1.ReopenResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
-	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
-	1,  // 1: perch.v1.StoreService.RegisterRouter:input_type -> perch.v1.RegisterRouterRequest
-	2,  // 2: perch.v1.StoreService.RemoveRouter:input_type -> perch.v1.RemoveRouterRequest
-	3,  // 3: perch.v1.StoreService.ListHosts:input_type -> perch.v1.ListHostsRequest
-	4,  // 4: perch.v1.StoreService.Cordon:input_type -> perch.v1.CordonRequest
-	5,  // 5: perch.v1.StoreService.Uncordon:input_type -> perch.v1.UncordonRequest
-	6,  // 6: perch.v1.StoreService.SwitchOff:input_type -> perch.v1.SwitchOffRequest
-	7,  // 7: perch.v1.StoreService.RetireHosts:input_type -> perch.v1.RetireHostsRequest
-	8,  // 8: perch.v1.StoreService.CreateTasks:input_type -> perch.v1.CreateTasksRequest
-	9,  // 9: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
-	10, // 10: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
-	11, // 11: perch.v1.StoreService.ListOwnedTasks:input_type -> perch.v1.ListOwnedTasksRequest
-	12, // 12: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
-	13, // 13: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
-	14, // 14: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
-	15, // 15: perch.v1.StoreService.RestartTasks:input_type -> perch.v1.RestartTasksRequest
-	16, // 16: perch.v1.StoreService.NameTask:input_type -> perch.v1.NameTaskRequest
-	17, // 17: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
-	18, // 18: perch.v1.StoreService.GetTraffic:input_type -> perch.v1.GetTrafficRequest
-	19, // 19: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
-	20, // 20: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
-	21, // 21: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
-	22, // 22: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
-	22, // 23: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
-	22, // 24: perch.v1.StoreService.CheckDrain:input_type -> perch.v1.DrainRequest
-	23, // 25: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
-	24, // 26: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
-	25, // 27: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
-	26, // 28: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
-	27, // 29: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
-	28, // 30: perch.v1.StoreService.SetPeering:input_type -> perch.v1.SetPeeringRequest
-	29, // 31: perch.v1.StoreService.ListPeerings:input_type -> perch.v1.ListPeeringsRequest
-	30, // 32: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
-	31, // 33: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
-	32, // 34: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
-	33, // 35: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	34, // 36: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	35, // 37: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	36, // 38: perch.v1.StoreService.CreateJoinToken:input_type -> perch.v1.CreateJoinTokenRequest
-	37, // 39: perch.v1.StoreService.Join:input_type -> perch.v1.JoinRequest
-	38, // 40: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
-	39, // 41: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
-	40, // 42: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
-	41, // 43: perch.v1.StoreService.ShowCertificate:input_type -> perch.v1.ShowCertificateRequest
-	42, // 44: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
-	43, // 45: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	44, // 46: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	45, // 47: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
-	46, // 48: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	47, // 49: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
-	48, // 50: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	49, // 51: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	50, // 52: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	51, // 53: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	52, // 54: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	53, // 55: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	54, // 56: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	55, // 57: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	56, // 58: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	57, // 59: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	58, // 60: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	59, // 61: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	60, // 62: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	61, // 63: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	62, // 64: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	63, // 65: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	64, // 66: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	65, // 67: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	66, // 68: perch.v1.StoreService.GetTraffic:output_type -> perch.v1.GetTrafficResponse
-	67, // 69: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	68, // 70: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	69, // 71: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	70, // 72: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	71, // 73: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	72, // 74: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
-	70, // 75: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	73, // 76: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	74, // 77: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	75, // 78: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	76, // 79: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	77, // 80: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
-	78, // 81: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
-	79, // 82: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	80, // 83: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	81, // 84: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	82, // 85: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	83, // 86: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	84, // 87: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	85, // 88: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
-	86, // 89: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
-	87, // 90: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
-	88, // 91: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
-	89, // 92: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
-	90, // 93: perch.v1.StoreService.ShowCertificate:output_type -> perch.v1.ShowCertificateResponse
-	91, // 94: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
-	92, // 95: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	93, // 96: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	94, // 97: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
-	95, // 98: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	96, // 99: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
-	50, // [50:100] is the sub-list for method output_type
-	0,  // [0:50] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	0,   // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
+	1,   // 1: perch.v1.StoreService.RegisterRouter:input_type -> perch.v1.RegisterRouterRequest
+	2,   // 2: perch.v1.StoreService.RemoveRouter:input_type -> perch.v1.RemoveRouterRequest
+	3,   // 3: perch.v1.StoreService.ListHosts:input_type -> perch.v1.ListHostsRequest
+	4,   // 4: perch.v1.StoreService.Cordon:input_type -> perch.v1.CordonRequest
+	5,   // 5: perch.v1.StoreService.Uncordon:input_type -> perch.v1.UncordonRequest
+	6,   // 6: perch.v1.StoreService.SwitchOff:input_type -> perch.v1.SwitchOffRequest
+	7,   // 7: perch.v1.StoreService.RetireHosts:input_type -> perch.v1.RetireHostsRequest
+	8,   // 8: perch.v1.StoreService.CreateTasks:input_type -> perch.v1.CreateTasksRequest
+	9,   // 9: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
+	10,  // 10: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
+	11,  // 11: perch.v1.StoreService.ListOwnedTasks:input_type -> perch.v1.ListOwnedTasksRequest
+	12,  // 12: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
+	13,  // 13: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
+	14,  // 14: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
+	15,  // 15: perch.v1.StoreService.RestartTasks:input_type -> perch.v1.RestartTasksRequest
+	16,  // 16: perch.v1.StoreService.NameTask:input_type -> perch.v1.NameTaskRequest
+	17,  // 17: perch.v1.StoreService.SetSpreadGroup:input_type -> perch.v1.SetSpreadGroupRequest
+	18,  // 18: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
+	19,  // 19: perch.v1.StoreService.GetTraffic:input_type -> perch.v1.GetTrafficRequest
+	20,  // 20: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
+	21,  // 21: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
+	22,  // 22: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
+	23,  // 23: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
+	23,  // 24: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
+	23,  // 25: perch.v1.StoreService.CheckDrain:input_type -> perch.v1.DrainRequest
+	24,  // 26: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
+	25,  // 27: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
+	26,  // 28: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
+	27,  // 29: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
+	28,  // 30: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
+	29,  // 31: perch.v1.StoreService.SetPeering:input_type -> perch.v1.SetPeeringRequest
+	30,  // 32: perch.v1.StoreService.ListPeerings:input_type -> perch.v1.ListPeeringsRequest
+	31,  // 33: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
+	32,  // 34: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
+	33,  // 35: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
+	34,  // 36: perch.v1.StoreService.SetHostBudget:input_type -> perch.v1.SetHostBudgetRequest
+	35,  // 37: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	36,  // 38: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	37,  // 39: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	38,  // 40: perch.v1.StoreService.CreateJoinToken:input_type -> perch.v1.CreateJoinTokenRequest
+	39,  // 41: perch.v1.StoreService.Join:input_type -> perch.v1.JoinRequest
+	40,  // 42: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
+	41,  // 43: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
+	42,  // 44: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
+	43,  // 45: perch.v1.StoreService.ShowCertificate:input_type -> perch.v1.ShowCertificateRequest
+	44,  // 46: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
+	45,  // 47: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	46,  // 48: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	47,  // 49: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
+	48,  // 50: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	49,  // 51: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
+	50,  // 52: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	51,  // 53: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	52,  // 54: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	53,  // 55: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	54,  // 56: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	55,  // 57: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	56,  // 58: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	57,  // 59: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	58,  // 60: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	59,  // 61: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	60,  // 62: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	61,  // 63: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	62,  // 64: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	63,  // 65: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	64,  // 66: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	65,  // 67: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	66,  // 68: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	67,  // 69: perch.v1.StoreService.SetSpreadGroup:output_type -> perch.v1.SetSpreadGroupResponse
+	68,  // 70: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	69,  // 71: perch.v1.StoreService.GetTraffic:output_type -> perch.v1.GetTrafficResponse
+	70,  // 72: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	71,  // 73: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	72,  // 74: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	73,  // 75: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	74,  // 76: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	75,  // 77: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	73,  // 78: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	76,  // 79: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	77,  // 80: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	78,  // 81: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	79,  // 82: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	80,  // 83: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
+	81,  // 84: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
+	82,  // 85: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	83,  // 86: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	84,  // 87: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	85,  // 88: perch.v1.StoreService.SetHostBudget:output_type -> perch.v1.SetHostBudgetResponse
+	86,  // 89: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	87,  // 90: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	88,  // 91: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	89,  // 92: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
+	90,  // 93: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
+	91,  // 94: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
+	92,  // 95: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
+	93,  // 96: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
+	94,  // 97: perch.v1.StoreService.ShowCertificate:output_type -> perch.v1.ShowCertificateResponse
+	95,  // 98: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
+	96,  // 99: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	97,  // 100: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	98,  // 101: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
+	99,  // 102: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	100, // 103: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
+	52,  // [52:104] is the sub-list for method output_type
+	0,   // [0:52] is the sub-list for method input_type
+	0,   // [0:0] is the sub-list for extension type_name
+	0,   // [0:0] is the sub-list for extension extendee
+	0,   // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_store_proto_init() }

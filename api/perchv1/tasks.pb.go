@@ -164,6 +164,9 @@ type TaskGroup struct {
 	Owner uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	// A name that no task of the tenant has. It needs a count of one.
 	Name string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// Wherever the store chooses a host for a task of this group, it takes a rack that has no other, or else such a host.
+	// Each tenant has its own groups, of up to 1,024 tasks.
+	SpreadGroup string `protobuf:"bytes,8,opt,name=spread_group,json=spreadGroup,proto3" json:"spread_group,omitempty"`
 	// Whose the tasks are, for good: one DNS label. Empty or "default" is the default tenant.
 	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -245,6 +248,13 @@ func (x *TaskGroup) GetOwner() uint64 {
 func (x *TaskGroup) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *TaskGroup) GetSpreadGroup() string {
+	if x != nil {
+		return x.SpreadGroup
 	}
 	return ""
 }
@@ -933,6 +943,8 @@ type Details struct {
 	Unknown []uint32 `protobuf:"varint,9,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	// The positions of those that have Task.unconfirmed, in order.
 	Unconfirmed []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Task.spread_group, parallel to the columns. Empty if none has one.
+	SpreadGroups []string `protobuf:"bytes,11,rep,name=spread_groups,json=spreadGroups,proto3" json:"spread_groups,omitempty"`
 	// Task.tenant, parallel to the columns. Empty if all are of the default tenant.
 	Tenants       []string `protobuf:"bytes,15,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1035,6 +1047,13 @@ func (x *Details) GetUnknown() []uint32 {
 func (x *Details) GetUnconfirmed() []uint32 {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return nil
+}
+
+func (x *Details) GetSpreadGroups() []string {
+	if x != nil {
+		return x.SpreadGroups
 	}
 	return nil
 }
@@ -2182,6 +2201,121 @@ func (x *NameTaskResponse) GetAddress() string {
 	return ""
 }
 
+// Puts up to 1,024 tasks in a spread group, all or none. It moves nothing.
+type SetSpreadGroupRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// As in TaskGroup. Empty takes them out of theirs.
+	SpreadGroup string `protobuf:"bytes,3,opt,name=spread_group,json=spreadGroup,proto3" json:"spread_group,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSpreadGroupRequest) Reset() {
+	*x = SetSpreadGroupRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSpreadGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSpreadGroupRequest) ProtoMessage() {}
+
+func (x *SetSpreadGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSpreadGroupRequest.ProtoReflect.Descriptor instead.
+func (*SetSpreadGroupRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SetSpreadGroupRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetSpreadGroupRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *SetSpreadGroupRequest) GetSpreadGroup() string {
+	if x != nil {
+		return x.SpreadGroup
+	}
+	return ""
+}
+
+func (x *SetSpreadGroupRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type SetSpreadGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSpreadGroupResponse) Reset() {
+	*x = SetSpreadGroupResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSpreadGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSpreadGroupResponse) ProtoMessage() {}
+
+func (x *SetSpreadGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSpreadGroupResponse.ProtoReflect.Descriptor instead.
+func (*SetSpreadGroupResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SetSpreadGroupResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Start after this revision. Unset starts at the current one. A revision that
@@ -2196,7 +2330,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[28]
+	mi := &file_perch_v1_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2342,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[28]
+	mi := &file_perch_v1_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2355,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{28}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetAfterRevision() uint64 {
@@ -2252,7 +2386,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[29]
+	mi := &file_perch_v1_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2398,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[29]
+	mi := &file_perch_v1_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2411,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{29}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -2330,7 +2464,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[30]
+	mi := &file_perch_v1_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2476,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[30]
+	mi := &file_perch_v1_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2489,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{30}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchEvent) GetRevision() uint64 {
@@ -2437,7 +2571,7 @@ type TaskHistoryRequest struct {
 
 func (x *TaskHistoryRequest) Reset() {
 	*x = TaskHistoryRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[31]
+	mi := &file_perch_v1_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2583,7 @@ func (x *TaskHistoryRequest) String() string {
 func (*TaskHistoryRequest) ProtoMessage() {}
 
 func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[31]
+	mi := &file_perch_v1_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2596,7 @@ func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryRequest.ProtoReflect.Descriptor instead.
 func (*TaskHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{31}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TaskHistoryRequest) GetAddress() string {
@@ -2490,7 +2624,7 @@ type TaskHistoryResponse struct {
 
 func (x *TaskHistoryResponse) Reset() {
 	*x = TaskHistoryResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[32]
+	mi := &file_perch_v1_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2636,7 @@ func (x *TaskHistoryResponse) String() string {
 func (*TaskHistoryResponse) ProtoMessage() {}
 
 func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[32]
+	mi := &file_perch_v1_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2649,7 @@ func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryResponse.ProtoReflect.Descriptor instead.
 func (*TaskHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{32}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TaskHistoryResponse) GetChanges() []*TaskChange {
@@ -2590,7 +2724,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[33]
+	mi := &file_perch_v1_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2736,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[33]
+	mi := &file_perch_v1_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2749,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{33}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TaskChange) GetEvent() *WatchEvent {
@@ -2713,7 +2847,7 @@ var File_perch_v1_tasks_proto protoreflect.FileDescriptor
 
 const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xc2\x01\n" +
+	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xe5\x01\n" +
 	"\tTaskGroup\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x19\n" +
@@ -2721,7 +2855,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x06R\x05owner\x12\x12\n" +
-	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12!\n" +
+	"\fspread_group\x18\b \x01(\tR\vspreadGroup\x12\x16\n" +
 	"\x06tenant\x18\x0f \x01(\tR\x06tenantB\b\n" +
 	"\x06_count\"t\n" +
 	"\x12CreateTasksRequest\x12\x1d\n" +
@@ -2772,7 +2907,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\xab\x03\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xd0\x03\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
@@ -2785,7 +2920,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04lost\x18\b \x03(\rR\x04lost\x12\x18\n" +
 	"\aunknown\x18\t \x03(\rR\aunknown\x12 \n" +
 	"\vunconfirmed\x18\n" +
-	" \x03(\rR\vunconfirmed\x12\x18\n" +
+	" \x03(\rR\vunconfirmed\x12#\n" +
+	"\rspread_groups\x18\v \x03(\tR\fspreadGroups\x12\x18\n" +
 	"\atenants\x18\x0f \x03(\tR\atenants\x1aB\n" +
 	"\x14CheckpointHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -2871,7 +3007,15 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"V\n" +
 	"\x10NameTaskResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"k\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8b\x01\n" +
+	"\x15SetSpreadGroupRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12!\n" +
+	"\fspread_group\x18\x03 \x01(\tR\vspreadGroup\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"B\n" +
+	"\x16SetSpreadGroupResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"k\n" +
 	"\fWatchRequest\x12*\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04H\x00R\rafterRevision\x88\x01\x01\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddressesB\x11\n" +
@@ -2961,7 +3105,7 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_perch_v1_tasks_proto_goTypes = []any{
 	(EventType)(0),                 // 0: perch.v1.EventType
 	(*TaskGroup)(nil),              // 1: perch.v1.TaskGroup
@@ -2992,66 +3136,69 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*RestartTasksResponse)(nil),   // 26: perch.v1.RestartTasksResponse
 	(*NameTaskRequest)(nil),        // 27: perch.v1.NameTaskRequest
 	(*NameTaskResponse)(nil),       // 28: perch.v1.NameTaskResponse
-	(*WatchRequest)(nil),           // 29: perch.v1.WatchRequest
-	(*WatchResponse)(nil),          // 30: perch.v1.WatchResponse
-	(*WatchEvent)(nil),             // 31: perch.v1.WatchEvent
-	(*TaskHistoryRequest)(nil),     // 32: perch.v1.TaskHistoryRequest
-	(*TaskHistoryResponse)(nil),    // 33: perch.v1.TaskHistoryResponse
-	(*TaskChange)(nil),             // 34: perch.v1.TaskChange
-	nil,                            // 35: perch.v1.Details.CheckpointHostsEntry
-	(*Result)(nil),                 // 36: perch.v1.Result
-	(*Task)(nil),                   // 37: perch.v1.Task
-	(TaskState)(0),                 // 38: perch.v1.TaskState
-	(*OpenMove)(nil),               // 39: perch.v1.OpenMove
-	(*MoveRequest)(nil),            // 40: perch.v1.MoveRequest
-	(*MoveResponse)(nil),           // 41: perch.v1.MoveResponse
-	(*NotLeader)(nil),              // 42: perch.v1.NotLeader
-	(*Host)(nil),                   // 43: perch.v1.Host
-	(Cause)(0),                     // 44: perch.v1.Cause
-	(Engine)(0),                    // 45: perch.v1.Engine
+	(*SetSpreadGroupRequest)(nil),  // 29: perch.v1.SetSpreadGroupRequest
+	(*SetSpreadGroupResponse)(nil), // 30: perch.v1.SetSpreadGroupResponse
+	(*WatchRequest)(nil),           // 31: perch.v1.WatchRequest
+	(*WatchResponse)(nil),          // 32: perch.v1.WatchResponse
+	(*WatchEvent)(nil),             // 33: perch.v1.WatchEvent
+	(*TaskHistoryRequest)(nil),     // 34: perch.v1.TaskHistoryRequest
+	(*TaskHistoryResponse)(nil),    // 35: perch.v1.TaskHistoryResponse
+	(*TaskChange)(nil),             // 36: perch.v1.TaskChange
+	nil,                            // 37: perch.v1.Details.CheckpointHostsEntry
+	(*Result)(nil),                 // 38: perch.v1.Result
+	(*Task)(nil),                   // 39: perch.v1.Task
+	(TaskState)(0),                 // 40: perch.v1.TaskState
+	(*OpenMove)(nil),               // 41: perch.v1.OpenMove
+	(*MoveRequest)(nil),            // 42: perch.v1.MoveRequest
+	(*MoveResponse)(nil),           // 43: perch.v1.MoveResponse
+	(*NotLeader)(nil),              // 44: perch.v1.NotLeader
+	(*Host)(nil),                   // 45: perch.v1.Host
+	(Cause)(0),                     // 46: perch.v1.Cause
+	(Engine)(0),                    // 47: perch.v1.Engine
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	36, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	38, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	37, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	37, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	39, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	39, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
 	9,  // 5: perch.v1.ListOwnedTasksResponse.tasks:type_name -> perch.v1.OwnedTask
-	38, // 6: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	37, // 7: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	40, // 6: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	39, // 7: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
 	13, // 8: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
 	12, // 9: perch.v1.ListTasksResponse.details:type_name -> perch.v1.Details
-	39, // 10: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
-	35, // 11: perch.v1.Details.checkpoint_hosts:type_name -> perch.v1.Details.CheckpointHostsEntry
+	41, // 10: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
+	37, // 11: perch.v1.Details.checkpoint_hosts:type_name -> perch.v1.Details.CheckpointHostsEntry
 	15, // 12: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	36, // 13: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	38, // 13: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
 	18, // 14: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
 	2,  // 15: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
 	14, // 16: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
-	40, // 17: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
+	42, // 17: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
 	20, // 18: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
 	3,  // 19: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
 	16, // 20: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
 	21, // 21: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
-	41, // 22: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
-	42, // 23: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
-	36, // 24: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	37, // 25: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	43, // 22: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
+	44, // 23: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	38, // 24: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	39, // 25: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
 	25, // 26: perch.v1.RestartTasksRequest.tasks:type_name -> perch.v1.TaskRestart
-	36, // 27: perch.v1.RestartTasksResponse.result:type_name -> perch.v1.Result
-	36, // 28: perch.v1.NameTaskResponse.result:type_name -> perch.v1.Result
-	31, // 29: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 30: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	43, // 31: perch.v1.WatchEvent.host:type_name -> perch.v1.Host
-	34, // 32: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	31, // 33: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	44, // 34: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
-	45, // 35: perch.v1.TaskChange.engine:type_name -> perch.v1.Engine
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	38, // 27: perch.v1.RestartTasksResponse.result:type_name -> perch.v1.Result
+	38, // 28: perch.v1.NameTaskResponse.result:type_name -> perch.v1.Result
+	38, // 29: perch.v1.SetSpreadGroupResponse.result:type_name -> perch.v1.Result
+	33, // 30: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 31: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	45, // 32: perch.v1.WatchEvent.host:type_name -> perch.v1.Host
+	36, // 33: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	33, // 34: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	46, // 35: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
+	47, // 36: perch.v1.TaskChange.engine:type_name -> perch.v1.Engine
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -3073,14 +3220,14 @@ func file_perch_v1_tasks_proto_init() {
 		(*BatchAnswer_Error)(nil),
 		(*BatchAnswer_Move)(nil),
 	}
-	file_perch_v1_tasks_proto_msgTypes[28].OneofWrappers = []any{}
+	file_perch_v1_tasks_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

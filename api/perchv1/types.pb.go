@@ -607,7 +607,9 @@ type Task struct {
 	// The store has lost history, and this host has yet to rejoin, so the task may have left it since.
 	Unconfirmed bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Empty for the default tenant.
-	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// See TaskGroup.spread_group. The answers of writes lack it.
+	SpreadGroup   string `protobuf:"bytes,12,opt,name=spread_group,json=spreadGroup,proto3" json:"spread_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *Task) GetUnconfirmed() bool {
 func (x *Task) GetTenant() string {
 	if x != nil {
 		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Task) GetSpreadGroup() string {
+	if x != nil {
+		return x.SpreadGroup
 	}
 	return ""
 }
@@ -983,7 +992,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x05cause\x18\x14 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\"7\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xdc\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xff\x02\n" +
 	"\x04Task\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x12\n" +
@@ -997,7 +1006,8 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x0fcheckpoint_host\x18\n" +
 	" \x01(\tR\x0echeckpointHost\x12 \n" +
 	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06tenant\x18\x0f \x01(\tR\x06tenant\"\x8e\x01\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\x12!\n" +
+	"\fspread_group\x18\f \x01(\tR\vspreadGroup\"\x8e\x01\n" +
 	"\bOpenMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

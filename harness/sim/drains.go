@@ -197,6 +197,9 @@ func (w *world) randomDrain() {
 	if w.sized {
 		op.AllowCold, op.Deadline = w.chance(0.3), pick(w, 0, 0, time.Second, 5500*ms)
 		op.MaxStall = time.Duration(op.Parallel) * 10 * time.Second
+		if op.Reason != "" {
+			w.ask(w.scheduler, &state.SetHostBudget{Hosts: 2}, forever)
+		}
 	}
 	strikeAt := pick(w, state.HostEmptied, state.HostSafe, 0)
 	if len(w.drains) == 0 {
@@ -271,6 +274,9 @@ func (w *world) tendDrains() {
 		for _, wait := range s.core.Waits(s.now(), d) {
 			if wait.Obstacle == driver.KeptCheckpoint {
 				w.restartFromCheckpoint(wait.Task)
+			}
+			if wait.Obstacle == driver.HostBudget {
+				w.ask(w.scheduler, &state.SetHostBudget{}, forever)
 			}
 		}
 	}

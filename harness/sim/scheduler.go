@@ -14,7 +14,11 @@ const maxTasks = 16
 
 // create asks for one task on a host, or wherever the store likes if that is nil.
 func (w *world) create(on *hostNode, patience time.Duration) *call {
-	return w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 1, Host: on.nameOrAny()}}}, patience)
+	group := state.Group{Kind: kindName, Count: 1, Host: on.nameOrAny()}
+	if w.sized && len(w.ids)%2 == 0 {
+		group.SpreadGroup = "even"
+	}
+	return w.ask(w.scheduler, &state.Create{Groups: []state.Group{group}}, patience)
 }
 
 func (w *world) move(id addr.ID, to *hostNode, patience time.Duration) *call {

@@ -310,3 +310,17 @@ func (h *health) addDrains(s client.DrainStatus) {
 		h.Notes = append(h.Notes, fmt.Sprintf("the last %s to host %s failed, so it is chosen last: %s", count(f.Failures, "move"), f.Host, f.Detail))
 	}
 }
+
+// addRoom says when a further drain would find little room. That is no fault, since a roll may mean to get there.
+func (h *health) addRoom(s client.DrainStatus) {
+	note := func(format string, args ...any) { h.Notes = append(h.Notes, fmt.Sprintf(format, args...)) }
+	if active := max(h.Hosts-h.CordonedHosts-h.OffHosts, 0); 2*active < h.Hosts && h.Tasks > h.LostTasks {
+		note("little room is left: only %d of %d hosts take tasks; uncordon or add some", active, h.Hosts)
+	}
+	if 2*s.FullHosts > s.MeasuredHosts {
+		note("little room is left: %d of the %d hosts that take containers have under 1 GiB of memory free", s.FullHosts, s.MeasuredHosts)
+	}
+	if s.HostBudget > 0 && s.HostsOut >= s.HostBudget {
+		note("the budget of %s is spent, with %d draining or drained, so further drains wait", count(s.HostBudget, "host"), s.HostsOut)
+	}
+}

@@ -34,16 +34,17 @@ func namespaceDirFlag(cmd *cobra.Command, dir *string) {
 }
 
 type runOptions struct {
-	dir, host  string
-	name       string
-	tenant     addr.Tenant
-	user       string
-	volumes    []string
-	privileged bool
-	stdin      bool
-	epoch      uint32
-	stopping   supervisor.Stopping
-	task       client.TaskRef // an existing one
+	dir, host   string
+	name        string
+	spreadGroup string
+	tenant      addr.Tenant
+	user        string
+	volumes     []string
+	privileged  bool
+	stdin       bool
+	epoch       uint32
+	stopping    supervisor.Stopping
+	task        client.TaskRef // an existing one
 }
 
 func (a *app) runCommand() *cobra.Command {
@@ -74,12 +75,14 @@ func (a *app) runCommand() *cobra.Command {
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
 	flags.StringArrayVar(&o.volumes, "volume", nil, "a `directory` of the program's own, which CRIU moves with it; may be repeated")
 	nameFlag(cmd, &o.name)
+	spreadGroupFlag(cmd, &o.spreadGroup)
 	tenantFlag(cmd, &o.tenant, "the `tenant` that the new task belongs to (default: the default tenant)")
 	stoppingFlags(cmd, &o.stopping)
 	cmd.MarkFlagsMutuallyExclusive("user", "privileged")
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
 	cmd.MarkFlagsMutuallyExclusive("name", "address")
 	cmd.MarkFlagsMutuallyExclusive("tenant", "address")
+	cmd.MarkFlagsMutuallyExclusive("spread-group", "address")
 	namespaceDirFlag(cmd, &o.dir)
 	return a.asHost(cmd, func(ctx context.Context, s session, args []string) error { return a.runProgram(ctx, s, o, args) })
 }
@@ -147,7 +150,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		return err
 	}
 	defer namespace.Close()
-	attachment := netns.Attachment{ID: id, Name: o.name, Tenant: o.tenant, Namespace: namespace.Path, Device: "perch0"}
+	attachment := netns.Attachment{ID: id, Name: o.name, Tenant: o.tenant, SpreadGroup: o.spreadGroup, Namespace: namespace.Path, Device: "perch0"}
 	if id != 0 {
 		attachment.Copy, attachment.LeastEpoch = netns.QuotedToken(id), o.epoch
 		attachment, err = ownership.On(machine).Claim(ctx, keys, attachment)

@@ -185,6 +185,7 @@ func assess(statuses []client.Status) health {
 		h.problem("the move of %v from %s to %s has been open for %v; %s", m.Address, m.From, m.To, m.age().Round(time.Second), advice)
 	}
 	h.addDrains(best.DrainStatus)
+	h.addRoom(best.DrainStatus)
 	if h.LostTasks > 0 {
 		h.problem("%s lost; see `perch task list --state lost`, then restart or delete them", count(h.LostTasks, "task"))
 	}

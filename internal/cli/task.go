@@ -27,11 +27,13 @@ type taskRow struct {
 	MovingTo string           `json:"moving_to,omitempty"`
 
 	CheckpointHost string `json:"checkpoint_host,omitempty"`
+	SpreadGroup    string `json:"spread_group,omitempty"`
 }
 
 func newTaskRow(t client.Task) taskRow {
 	r := taskRow{Address: t.ID, Name: t.Name, Kind: t.Kind, Tenant: t.Tenant, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
-	if r.CheckpointHost = t.CheckpointHost; t.Move != nil {
+	r.CheckpointHost, r.SpreadGroup = t.CheckpointHost, t.SpreadGroup
+	if t.Move != nil {
 		r.MovingTo = t.Move.To
 	}
 	return r
@@ -48,7 +50,7 @@ func (r taskRow) cells() []any {
 
 func (a *app) taskCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "task", Short: "Create, show, list, name, delete and restart tasks"}
-	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskNameCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
+	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskNameCommand(), a.taskSpreadCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
 	return cmd
 }
 
@@ -72,6 +74,7 @@ func (a *app) taskCreateCommand() *cobra.Command {
 	flags.StringVar(&group.Host, "host", "", "the host to run on (default: spread over the active hosts)")
 	flags.StringVar(&group.Rack, "rack", "", "spread over this rack only")
 	nameFlag(cmd, &group.Name)
+	spreadGroupFlag(cmd, &group.SpreadGroup)
 	tenantFlag(cmd, &group.Tenant, "the `tenant` that the tasks belong to (default: the default tenant)")
 	cmd.MarkFlagsMutuallyExclusive("host", "rack")
 	quietFlag(cmd, &quiet)

@@ -23,6 +23,7 @@ func (s service) GetScheduler(ctx context.Context, _ *connect.Request[perchv1.Ge
 	return respond(res, s.read(ctx, func(_ time.Time, m *state.Machine) error {
 		scheduler := m.Scheduler()
 		res.Term, res.Holder, res.ExplicitPlacement = scheduler.Term, scheduler.Holder, scheduler.ExplicitPlacement
+		res.HostBudget, res.HostsOut = scheduler.HostBudget, uint32(m.HostsOut())
 		return nil
 	}))
 }
@@ -30,6 +31,11 @@ func (s service) GetScheduler(ctx context.Context, _ *connect.Request[perchv1.Ge
 func (s service) SetPlacement(ctx context.Context, call *connect.Request[perchv1.SetPlacementRequest]) (*connect.Response[perchv1.SetPlacementResponse], error) {
 	r, err := s.write(ctx, call.Msg, &state.SetPlacement{Explicit: call.Msg.Explicit}, nil)
 	return respond(&perchv1.SetPlacementResponse{Result: r}, err)
+}
+
+func (s service) SetHostBudget(ctx context.Context, call *connect.Request[perchv1.SetHostBudgetRequest]) (*connect.Response[perchv1.SetHostBudgetResponse], error) {
+	r, err := s.write(ctx, call.Msg, &state.SetHostBudget{Hosts: call.Msg.Hosts}, nil)
+	return respond(&perchv1.SetHostBudgetResponse{Result: r}, err)
 }
 
 func (s service) RestartTasks(ctx context.Context, call *connect.Request[perchv1.RestartTasksRequest]) (*connect.Response[perchv1.RestartTasksResponse], error) {

@@ -36,6 +36,7 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 		}
 		op.Groups[i] = state.Group{
 			Kind: g.Kind, Args: string(g.Args), Count: max(g.GetCount(), 1), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: tenant.Qualify(name), Tenant: tenant,
+			SpreadGroup: g.SpreadGroup,
 		}
 	}
 	var created state.Outcome

@@ -96,6 +96,7 @@ type taskRow struct {
 	state          state.TaskState
 	host, kind     string
 	name           string
+	spreadGroup    string
 	tenant         addr.Tenant
 	move           *perchv1.OpenMove
 }
@@ -107,6 +108,7 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 		taskState = state.TaskStuck
 	}
 	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID), tenant: m.Tenant(t.ID), unconfirmed: m.Unconfirmed(t)}
+	r.spreadGroup, _ = addr.SplitName(m.SpreadGroup(t.ID))
 	if h != nil {
 		r.host = h.Name
 	}
@@ -140,7 +142,7 @@ func (r taskRow) message() *perchv1.Task {
 	return &perchv1.Task{
 		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
 		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name, Tenant: string(r.tenant), CheckpointHost: r.checkpointHost,
-		Unconfirmed: r.unconfirmed,
+		Unconfirmed: r.unconfirmed, SpreadGroup: r.spreadGroup,
 	}
 }
 
@@ -188,6 +190,12 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 				d.TaskNames = make([]string, len(rows))
 			}
 			d.TaskNames[i] = r.name
+		}
+		if r.spreadGroup != "" {
+			if d.SpreadGroups == nil {
+				d.SpreadGroups = make([]string, len(rows))
+			}
+			d.SpreadGroups[i] = r.spreadGroup
 		}
 		if r.tenant != addr.DefaultTenant {
 			if d.Tenants == nil {

@@ -26,6 +26,7 @@ var obstacles = map[driver.Obstacle]perchv1.Obstacle{
 	driver.Unplanned:      perchv1.Obstacle_OBSTACLE_UNPLANNED,
 	driver.Overdue:        perchv1.Obstacle_OBSTACLE_OVERDUE,
 	driver.KeptCheckpoint: perchv1.Obstacle_OBSTACLE_CHECKPOINT,
+	driver.HostBudget:     perchv1.Obstacle_OBSTACLE_HOST_BUDGET,
 }
 
 var causes = map[state.Cause]perchv1.Cause{
@@ -100,6 +101,8 @@ func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 		out.State = perchv1.DrainState_DRAIN_STATE_SAFE
 	case d.Ended:
 		out.State, out.Detail = perchv1.DrainState_DRAIN_STATE_ABORTED, o.Detail
+	case d.Queued:
+		out.State = perchv1.DrainState_DRAIN_STATE_QUEUED
 	case d.Paused:
 		out.State = perchv1.DrainState_DRAIN_STATE_PAUSED
 	default:
@@ -166,6 +169,9 @@ const listedTrouble = 100
 // describeDrains adds what needs attention in drains and their targets.
 func (s service) describeDrains(now time.Time, res *perchv1.StatusResponse) {
 	res.OpenDrains = uint32(s.core.Machine.Counts().Drains)
+	measured, full := s.core.Room()
+	res.MeasuredHosts, res.FullHosts = uint32(measured), uint32(full)
+	res.HostBudget, res.HostsOut = s.core.Machine.Scheduler().HostBudget, uint32(s.core.Machine.HostsOut())
 	blocked, failing := s.core.BlockedDrains(now), s.core.FailingTargets(now)
 	for _, d := range blocked[:min(len(blocked), listedTrouble)] {
 		res.BlockedDrains = append(res.BlockedDrains, &perchv1.BlockedDrain{Id: d.ID, Wait: waitMessage(d.Wait)})

@@ -38,6 +38,8 @@ func TestEveryWriteOfAStaleSchedulerIsRefused(t *testing.T) {
 		"uncordon":     stale.Uncordon(c.ctx, rack),
 		"retire":       stale.RetireHosts(c.ctx, client.CordonRequest{Hosts: []string{"h3"}}),
 		"switch off":   second(stale.SwitchOff(c.ctx, client.SwitchOffRequest{Host: "h0"})),
+		"budget":       stale.SetHostBudget(c.ctx, client.BudgetRequest{Hosts: 1}),
+		"spread":       stale.SetSpreadGroup(c.ctx, client.SpreadRequest{IDs: []addr.ID{task}}),
 		"placement":    stale.SetPlacement(c.ctx, client.PlacementRequest{Explicit: true}),
 	} {
 		if client.OutcomeOf(err) != client.Refused || client.ReasonOf(err) != client.StaleTerm {

@@ -60,6 +60,7 @@ type config struct {
 	Host         string `json:"host"`
 	TaskName     string `json:"taskName"`
 	Tenant       string `json:"tenant"`
+	SpreadGroup  string `json:"spreadGroup"`
 
 	RuntimeConfig struct {
 		addressList
@@ -197,6 +198,15 @@ func (c *call) tenant() (addr.Tenant, error) {
 	return addr.Tenant(name), err
 }
 
+// spreadGroup fills in the configured name, too.
+func (c *call) spreadGroup() (string, error) {
+	name, err := c.expand(c.config.SpreadGroup)
+	if err != nil {
+		return "", err
+	}
+	return name, addr.CheckSpreadGroup(name)
+}
+
 func (c *call) expand(template string) (text string, missing error) {
 	text = os.Expand(template, func(key string) string {
 		if values := c.argument(key); len(values) == 1 {
@@ -291,6 +301,8 @@ func (c *call) attach(ctx context.Context) (*current.Result, error) {
 		a, err = c.claim(ctx, a)
 	} else if a.Name, err = c.taskName(); err != nil {
 		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot name the task", err.Error())
+	} else if a.SpreadGroup, err = c.spreadGroup(); err != nil {
+		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot tell the task's spread group", err.Error())
 	} else {
 		a, err = ownership.On(c.machine).Allocate(ctx, c.keys, c.config.Host, a)
 	}

@@ -96,10 +96,10 @@ type network struct {
 // configure takes the options, which are the CNI plugin's keys.
 func (n network) configure(c *config) error {
 	c.Name, c.Cluster = n.Name, usualCluster
-	keys := map[string]*string{"cluster": &c.Cluster, "namespaceDir": &c.NamespaceDir, "host": &c.Host, "taskName": &c.TaskName, "tenant": &c.Tenant}
+	keys := map[string]*string{"cluster": &c.Cluster, "namespaceDir": &c.NamespaceDir, "host": &c.Host, "taskName": &c.TaskName, "tenant": &c.Tenant, "spreadGroup": &c.SpreadGroup}
 	for key, value := range n.Options {
 		if keys[key] == nil {
-			return fmt.Errorf("unknown option %q; there are cluster, namespaceDir, host, taskName and tenant", key)
+			return fmt.Errorf("unknown option %q; there are cluster, namespaceDir, host, spreadGroup, taskName and tenant", key)
 		}
 		*keys[key] = value
 	}

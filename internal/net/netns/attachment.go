@@ -48,6 +48,8 @@ type Attachment struct {
 	Name string `json:"-"`
 	// Tenant is the one in which Allocate creates the task, and if set, the only one whose task Claim takes. It is not kept either.
 	Tenant addr.Tenant `json:"-"`
+	// SpreadGroup is the one in which Allocate creates the task. Nor is that.
+	SpreadGroup string `json:"-"`
 	// Allocated says that the task was created for this attachment, and is deleted with it.
 	Allocated bool `json:"allocated,omitempty"`
 	// Detached says that it was removed while its task could not be deleted, so that only its intent is left.

@@ -50,6 +50,8 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceBatchProcedure:           owners,
 	perchv1.StoreServiceRestartTaskProcedure:     owners,
 	perchv1.StoreServiceNameTaskProcedure:        schedulers,
+	perchv1.StoreServiceSetSpreadGroupProcedure:  schedulers,
+	perchv1.StoreServiceSetHostBudgetProcedure:   schedulers,
 	perchv1.StoreServiceMoveProcedure:            schedulers,
 	perchv1.StoreServiceDrainProcedure:           schedulers,
 	perchv1.StoreServiceRestartTasksProcedure:    schedulers,

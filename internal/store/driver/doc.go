@@ -105,4 +105,5 @@
 //   - checkpoint: Restart or delete the lost task whose checkpoint the host keeps.
 //   - paused, group_held, unplanned: Resume, raise the limit, or plan, move or delete the tasks.
 //   - other_drain: Wait, or change or cancel the earlier drain.
+//   - host_budget: Uncordon or retire hosts that have been drained, or raise the budget.
 package driver

@@ -27,6 +27,12 @@ type timedEvent struct {
 func (r *rig) drain(op state.StartDrain) *watchedDrain {
 	r.t.Helper()
 	op.Rack = "r0"
+	return r.drainOf(op)
+}
+
+// drainOf is drain for any hosts.
+func (r *rig) drainOf(op state.StartDrain) *watchedDrain {
+	r.t.Helper()
 	a := r.ask(&op)
 	r.await(a, state.Open)
 	d := &watchedDrain{rig: r, key: a.cmd.Key()}

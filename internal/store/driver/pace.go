@@ -94,6 +94,9 @@ func (r *drainer) Begin(now time.Time, start *schedule.Start) bool {
 		r.backOff(now, task)
 		return false
 	}
+	if to := r.m.Host(op.To); to != nil {
+		op.Neighbours = r.m.Neighbours(task, to)
+	}
 	start.Target = op.To
 	delete(r.aborted, task)
 	r.propose(op, func(now time.Time, o state.Outcome, err error) {

@@ -90,7 +90,7 @@ func (r *drainer) placeUnsized(now time.Time, t state.DrainTask, beside state.Ho
 		return 0
 	}
 	untried := t.Failures() == 0 && !r.aborted[t.Task]
-	if beside != 0 && untried && r.m.BelowMean(beside, r.scheduler.Burden(now, beside)) {
+	if beside != 0 && untried && r.m.SpreadGroup(t.Task) == "" && r.m.BelowMean(beside, r.scheduler.Burden(now, beside)) {
 		return beside
 	}
 	if to := r.lightest(now, t, func(*state.Host) bool { return true }); to != nil {

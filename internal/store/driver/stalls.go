@@ -81,6 +81,7 @@ func (r *drainer) watchStalls(now time.Time) {
 	r.routed, r.stalled = now, make(map[addr.Revision]bool)
 	r.sweep.Fire = func(now time.Time) {
 		if !r.drain.Ended {
+			r.seekAdmission()
 			r.keepDeadline(now)
 			r.fitSpread(now)
 			r.wakeGroups(now)

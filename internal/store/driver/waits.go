@@ -26,6 +26,7 @@ const (
 	OtherDrain
 	GroupHeld
 	Unplanned
+	HostBudget
 )
 
 // A Wait is one reason why some of a drain's tasks are not moving.
@@ -61,6 +62,10 @@ func (d *Driver) Waits(now time.Time, drain *state.Drain) []Wait {
 }
 
 func (r *drainer) findWaits(now time.Time) []Wait {
+	if r.drain.Queued {
+		why := cmp.Or(r.m.BudgetWait(r.drain), "the budget of hosts has just let it begin")
+		return []Wait{{Obstacle: HostBudget, Tasks: int(r.drain.Total), Detail: why}}
+	}
 	type cause struct {
 		obstacle Obstacle
 		subject  any

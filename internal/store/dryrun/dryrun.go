@@ -58,7 +58,8 @@ type run struct {
 	ask       Ask
 	allowCold bool
 	maxStall  time.Duration
-	targets   []*target // the best first
+	placer    *state.Placer
+	targets   map[string]*target
 }
 
 type target struct {
@@ -72,11 +73,10 @@ type target struct {
 
 // Run returns a forecast for each of the preview's tasks.
 func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
-	r, all := &run{ask: ask, allowCold: p.AllowCold, maxStall: p.MaxStall}, make([]Forecast, len(p.Tasks))
+	r, all := &run{ask: ask, allowCold: p.AllowCold, maxStall: p.MaxStall, placer: p.Placer(), targets: make(map[string]*target)}, make([]Forecast, len(p.Tasks))
 	for _, h := range p.Targets {
-		r.targets = append(r.targets, &target{PreviewHost: h, filled: make(map[uint64]uint64)})
+		r.targets[h.Name] = &target{PreviewHost: h, filled: make(map[uint64]uint64)}
 	}
-	slices.SortFunc(r.targets, byRank)
 	bySource := make(map[state.HostID][]*Forecast)
 	for i, t := range p.Tasks {
 		if all[i] = (Forecast{PreviewTask: t, Obstacle: t.Held, Remedy: t.Remedy}); t.Held == "" {
@@ -99,16 +99,6 @@ func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
 		}
 	}
 	return all, nil
-}
-
-func byRank(a, b *target) int {
-	if a.Suspect != b.Suspect {
-		if a.Suspect {
-			return 1
-		}
-		return -1
-	}
-	return cmp.Or(cmp.Compare(a.Load, b.Load), cmp.Compare(a.ID, b.ID))
 }
 
 // askSource assesses one host's tasks, and leaves Live those that have yet to be placed.
@@ -194,17 +184,19 @@ func (r *run) askAbout(ctx context.Context, f *Forecast, to *target) error {
 // choose returns the best target that would take a task. If none would, it blocks the task, with the best one's reason.
 func (r *run) choose(ctx context.Context, f *Forecast, cold bool) (*target, error) {
 	var obstacle, remedy string
-	for _, t := range r.targets {
-		if (f.To != "" && f.To != t.Name) || !slices.Contains(t.Kinds, f.Kind) {
-			continue
+	var failed error
+	chosen := r.placer.Choose(f.PreviewTask, func(name string) bool {
+		if failed != nil {
+			return true // which ends the search
 		}
-		why, cure, err := r.refusal(ctx, t, f, cold)
-		if err != nil || why == "" {
-			return t, err
-		}
-		if obstacle == "" {
+		why, cure, err := r.refusal(ctx, r.targets[name], f, cold)
+		if failed = err; obstacle == "" {
 			obstacle, remedy = why, cure
 		}
+		return why == ""
+	})
+	if failed != nil || chosen != "" {
+		return r.targets[chosen], failed
 	}
 	if obstacle == "" {
 		obstacle, remedy = fmt.Sprintf("no host that qualifies is active and runs tasks of kind %q", f.Kind), "add or uncordon a host"
@@ -280,13 +272,10 @@ func held(a *wire.Assessment, demands []wire.Demand) wire.Resources {
 
 // take counts a task on its target.
 func (r *run) take(t *target, f *Forecast) {
-	rest := r.targets[slices.Index(r.targets, t):]
+	r.placer.Place(f.PreviewTask, t.Name)
 	demands := t.replies[string(f.assessment.Needs)].Assessment.Demands
-	t.Load, t.taken, t.paths = t.Load+1, t.taken.Plus(held(&f.assessment, demands)), append(t.paths, f.assessment.Paths...)
+	t.taken, t.paths = t.taken.Plus(held(&f.assessment, demands)), append(t.paths, f.assessment.Paths...)
 	for _, d := range demands {
 		t.filled[d.Device] += d.Need
 	}
-	ahead, _ := slices.BinarySearchFunc(rest[1:], t, byRank)
-	copy(rest, rest[1:1+ahead])
-	rest[ahead] = t
 }

@@ -87,6 +87,9 @@ const (
 	opEndShared // and every later one needs edition 4
 	opShowCertificate
 	opDecline // and every later one needs edition 5
+	opSetSpreadGroup
+	opSetHostBudget
+	opAdmitDrain
 )
 
 var newOp = [...]func() Op{
@@ -142,6 +145,9 @@ var newOp = [...]func() Op{
 
 	opShowCertificate: func() Op { return new(ShowCertificate) },
 	opDecline:         func() Op { return new(Decline) },
+	opSetSpreadGroup:  func() Op { return new(SetSpreadGroup) },
+	opSetHostBudget:   func() Op { return new(SetHostBudget) },
+	opAdmitDrain:      func() Op { return new(AdmitDrain) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -65,6 +65,8 @@
 // answered for 250 ms, and after it has spoiled a move: for 2 s, doubling to 5 minutes while it keeps failing.
 // "perch status" names such hosts. "perch scheduler placement explicit" forbids the store to choose at all.
 //
+// The tasks of a spread group are kept on separate racks, or else hosts; see apart.go.
+//
 // A move or drain may list exclude_racks, which the store does not choose from. A listed rack that has no host
 // fails the call with NOT_FOUND, unless check_racks is false, as it must be for a list that may hold racks
 // that are retired or not yet filled. That error is not remembered under the request id, and a request that has

@@ -107,6 +107,7 @@ var sections = []func(*Machine) section{
 	freezeMembership,
 	freezeTenancy,
 	freezeAttested,
+	freezeSpreadGroups,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.
@@ -122,10 +123,11 @@ func freezeSections(m *Machine) []section {
 
 func (im *image) codeSections(c *codec) {
 	n := len(im.sections)
+	for n > 0 && omitted(im.sections[n-1], c.edition) {
+		n--
+	}
 	if c.edition == edition2 {
 		n = edition2Sections
-	} else if a, is := im.sections[n-1].(*attested); is && (*a == 0 || c.edition < edition4) {
-		n-- // so that builds which lack it can read the rest
 	}
 	if number(c, &n); n > len(im.sections) {
 		c.in.Failf("%d sections, where this build knows %d", n, len(im.sections))
@@ -134,6 +136,17 @@ func (im *image) codeSections(c *codec) {
 	for _, s := range im.sections[:n] {
 		s.code(c)
 	}
+}
+
+// omitted reports whether a section is left out if it comes last, so that builds which lack it can read the rest.
+func omitted(s section, e edition) bool {
+	switch s := s.(type) {
+	case *attested:
+		return *s == 0 || e < edition4
+	case *spreadGroups:
+		return len(*s) == 0
+	}
+	return false
 }
 
 func (im *image) addSections(m *Machine) error {

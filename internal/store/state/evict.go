@@ -104,11 +104,18 @@ func (m *Machine) arrivesBehindAnother(mv *Move) bool {
 
 // Target returns where a drain would move a task now, or nil and a refusal.
 func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
-	return m.TargetAmong(d, t, func(*Host) bool { return true }, nil)
+	return m.TargetAmong(d, t, anywhere, nil)
 }
 
 // TargetAmong is Target, with only the hosts that fit. burden, unless nil, adds to their loads.
 func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool, burden func(HostID) Burden) (*Host, Outcome) {
+	return m.crowdFor(t.Task, t.To).keepApart(func(apart func(*Host) bool) (*Host, Outcome) {
+		return m.leastFailed(d, t, func(h *Host) bool { return apart(h) && fits(h) }, burden)
+	})
+}
+
+// leastFailed returns the best host that fits, of those that have failed the task least often.
+func (m *Machine) leastFailed(d *Drain, t DrainTask, fits func(*Host) bool, burden func(HostID) Burden) (*Host, Outcome) {
 	if to := m.byName[t.To]; to != nil && m.edition >= edition3 && d.rulesOut(to) { // it has changed its rack since the plan
 		return nil, Refusal(NoTarget, "host %q is in an excluded rack, or not among the drain's targets", t.To)
 	}
@@ -120,7 +127,6 @@ func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool, burd
 	w.burden = burden
 	var to *Host
 	var refusal Outcome
-	// The best host of those that have failed the task least often.
 	for allowed := 0; allowed < maxFailuresAtOneHost; allowed++ {
 		unfit := func(h *Host) bool { return d.has(h) || t.failuresAt(h) > allowed || !fits(h) }
 		if len(t.FailedAt) >= provenAfter && t.To == "" {
@@ -163,6 +169,8 @@ type Evict struct {
 	Cold   bool
 	To     HostID // a target that has room; zero leaves the choice open
 	NoRoom string // why no target has
+	// Neighbours are those that the task had at To. Moves that were ahead in the log may have added some.
+	Neighbours Neighbours
 }
 
 func (*Evict) opcode() opcode { return opEvict }
@@ -174,6 +182,10 @@ func (op *Evict) code(c *codec) {
 		flag(c, &op.Cold)
 		number(c, &op.To)
 		text(c, &op.NoRoom)
+	})
+	added(c, edition5, func() {
+		number(c, &op.Neighbours.Host)
+		number(c, &op.Neighbours.Rack)
 	})
 }
 
@@ -195,6 +207,9 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 	}
 	aimed := t
 	if chosen := m.Host(op.To); chosen != nil && t.To == "" {
+		if now := m.Neighbours(op.Task, chosen); now.Host > op.Neighbours.Host || now.Rack > 0 && op.Neighbours.Rack == 0 {
+			return outdated
+		}
 		aimed.To = chosen.Name
 	}
 	to, refusal := m.Target(d, aimed)

@@ -256,6 +256,9 @@ func (m *Machine) tally(h *Host, n int) {
 	case h.Cordoned:
 		m.counts.CordonedHosts += n
 	}
+	if h.Safe {
+		m.safeHosts += n
+	}
 	if h.Unreachable {
 		m.counts.UnreachableHosts += n
 	}

@@ -151,6 +151,7 @@ type wish struct {
 	returns      bool
 	kind, rack   string
 	zone         string   // only a preference
+	crowdedAt    int      // the load from which that preference ends; zero is the fleet's own
 	only         []HostID // sorted; empty means any
 	excludeRacks []string
 	except       func(*Host) bool    // may be nil

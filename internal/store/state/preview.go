@@ -16,29 +16,35 @@ type Preview struct {
 	AllowCold bool
 	MaxStall  time.Duration // as Drain.StallLimit
 	Gateways  []HostID      // those of its hosts, which others must stand in for
+	// Wait is why the drain would wait for the budget of hosts, or empty.
+	Wait string
+
+	crowds    map[string]crowd // of its tasks' spread groups
+	crowdedAt int
 }
 
 // A PreviewTask is a task on one of the drain's hosts, or on its way to one.
 type PreviewTask struct {
 	Step
-	Name, Kind string
-	From       PreviewHost // where it runs now
+	Name, Kind, SpreadGroup string
+	From                    PreviewHost // where it runs now
 	// Held is why the drain would leave the task alone, whatever its host says of it, or else empty.
 	Held, Remedy string
 }
 
 // A PreviewHost is a source or a target.
 type PreviewHost struct {
-	ID      HostID
-	Name    string
-	Locator addr.Locator
-	Kinds   []string
-	Load    int
-	Suspect bool
+	ID         HostID
+	Name       string
+	Locator    addr.Locator
+	Kinds      []string
+	Load       int
+	Suspect    bool
+	Rack, Zone string
 }
 
 func (h *Host) preview() PreviewHost {
-	return PreviewHost{h.ID, h.Name, h.Locator, h.Kinds, h.load(), h.Suspect}
+	return PreviewHost{h.ID, h.Name, h.Locator, h.Kinds, h.load(), h.Suspect, h.Rack, h.Zone}
 }
 
 // Preview takes a command that was made from a StartDrain. It changes nothing. It returns nil and a refusal if the
@@ -71,12 +77,19 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 			}
 		}
 	}
+	p.Wait, p.crowds, p.crowdedAt = m.BudgetWait(d), make(map[string]crowd), m.crowdedAt()
+	emptied := func(h *Host) bool { return d.has(h) || beingDrained(h) }
+	for _, t := range p.Tasks {
+		if _, counted := p.crowds[t.SpreadGroup]; !counted && t.SpreadGroup != "" {
+			p.crowds[t.SpreadGroup] = m.crowdOf(t.SpreadGroup, 0, emptied)
+		}
+	}
 	slices.SortStableFunc(p.Tasks, func(a, b PreviewTask) int { return cmp.Compare(a.Order, b.Order) })
 	return p, Outcome{}
 }
 
 func (m *Machine) previewTask(d *Drain, on *Host, t DrainTask) PreviewTask {
-	p := PreviewTask{Step: t.Step, Name: m.Name(t.Task), Kind: m.Kind(t.Task), From: on.preview()}
+	p := PreviewTask{Step: t.Step, Name: m.Name(t.Task), Kind: m.Kind(t.Task), SpreadGroup: m.SpreadGroup(t.Task), From: on.preview()}
 	if mv := m.MoveOf(t.Task); mv != nil {
 		p.From = m.Host(mv.From).preview()
 	}

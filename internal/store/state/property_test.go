@@ -66,6 +66,14 @@ func checkInvariants(t failer, m *Machine) {
 		}
 		checkDrain(t, m, d)
 	}
+	for task, group := range m.spreadGroupOf {
+		if _, _, ok := m.existing(Ref{ID: task}); !ok || !slices.Contains(m.spreadGroups[group], task) {
+			t.Fatalf("%v is in the spread group %q, which has %v", task, group, m.spreadGroups[group])
+		}
+	}
+	if out := slices.DeleteFunc(slices.Clone(m.hosts), (*Host).inService); len(out) != m.HostsOut() {
+		t.Fatalf("%d hosts are out of service, and the count is %d", len(out), m.HostsOut())
+	}
 	if m.Counts() != want {
 		t.Fatalf("counts %+v, want %+v", m.Counts(), want)
 	}
@@ -116,7 +124,7 @@ func randomDrainOp(intN func(int) int, drain *Drain, task addr.ID, host, rack st
 	for id := max(task, 4) - 3; id < task; id++ {
 		plan.Steps = append(plan.Steps, Step{Task: id, To: one("", "", host), Group: one("", "g")})
 	}
-	switch intN(10) {
+	switch intN(14) {
 	case 0:
 		return &StartDrain{Selection: Selection{Rack: rack}, Plan: plan, Mode: DrainMode(intN(3)), Reason: one("", "x"), MaxStall: time.Duration(task % 2)}
 	case 1:
@@ -133,6 +141,12 @@ func randomDrainOp(intN func(int) int, drain *Drain, task addr.ID, host, rack st
 		return &SwitchOff{More: Selection{Rack: rack}, IfEmpty: intN(4) > 0}
 	case 8:
 		return &BeginTerm{Holder: host}
+	case 9:
+		return &SetHostBudget{Hosts: uint32(intN(4))}
+	case 10, 11:
+		return &AdmitDrain{Drain: drain.Key()}
+	case 12:
+		return &SetSpreadGroup{Tasks: []Ref{{ID: task}, {ID: max(task-1, 1)}}, Name: one("", "db", "web")}
 	}
 	return &SetPlacement{Explicit: intN(8) == 0}
 }
@@ -178,7 +192,7 @@ func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	case n == 3:
 		op = &SetRouter{Locator: locator(2*hosts - 1 + intN(2)), Remove: intN(2) == 0}
 	case n < 7:
-		op = &Create{[]Group{{Kind: kinds[intN(2)], Count: uint32(1 + intN(5)), Host: maybe(host)}, {Kind: "a", Args: "x", Count: 1, Rack: maybe(rack)}}}
+		op = &Create{[]Group{{Kind: kinds[intN(2)], Count: uint32(1 + intN(5)), Host: maybe(host), SpreadGroup: maybe("db")}, {Kind: "a", Args: "x", Count: 1, Rack: maybe(rack)}}}
 	case n == 7:
 		op = &Delete{[]Ref{task, task}}
 	case n == 8:

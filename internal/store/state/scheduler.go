@@ -9,6 +9,8 @@ type Scheduler struct {
 	Holder string
 	// ExplicitPlacement forbids the store to choose a host for a task.
 	ExplicitPlacement bool
+	// HostBudget is the most hosts that drains may take out of service, or zero; see budget.go.
+	HostBudget uint32
 
 	// leastEpoch is the recovery's when the term began. A census raises that, and so ends the term: the
 	// history that was lost may have held a later one.
@@ -20,6 +22,7 @@ func (s *Scheduler) code(c *codec) {
 	text(c, &s.Holder)
 	flag(c, &s.ExplicitPlacement)
 	number(c, &s.leastEpoch)
+	added(c, edition5, func() { number(c, &s.HostBudget) })
 }
 
 func freezeScheduler(m *Machine) section { return new(m.scheduler) }
@@ -45,7 +48,7 @@ func (m *Machine) Scheduler() Scheduler {
 	if s := m.scheduler; s.leastEpoch == m.recovery.leastEpoch {
 		return s
 	}
-	return Scheduler{ExplicitPlacement: m.scheduler.ExplicitPlacement}
+	return Scheduler{ExplicitPlacement: m.scheduler.ExplicitPlacement, HostBudget: m.scheduler.HostBudget}
 }
 
 // applyInTerm applies a request, unless its caller has been replaced.

@@ -132,6 +132,7 @@ func (op *Create) namesFree(m *Machine) (refusal Outcome, ok bool) {
 
 // deleteTask commits a deletion, which carries the name that it frees.
 func (m *Machine) deleteTask(t addr.Mapping) addr.Mapping {
+	m.setSpreadGroup(t.ID, "")
 	return m.commit(feed.Change{Kind: feed.TaskDeleted, ID: t.ID, Epoch: m.nextEpoch(t), Name: strings.Clone(m.Name(t.ID))})
 }
 
@@ -153,6 +154,10 @@ func subjects(op Op) (ids []*addr.ID, distinct int) {
 	case *SetName:
 		ids = append(ids, &op.Task.ID)
 	case *Delete:
+		for i := range op.Tasks {
+			ids = append(ids, &op.Tasks[i].ID)
+		}
+	case *SetSpreadGroup:
 		for i := range op.Tasks {
 			ids = append(ids, &op.Tasks[i].ID)
 		}

@@ -15,12 +15,13 @@ import (
 
 // A Group is some new tasks that are alike.
 type Group struct {
-	Kind, Args string
-	Count      uint32
-	Host, Rack string // optional
-	Owner      uint64 // optional, for one task on a named host; see Machine.Owned
-	Name       string // optional, for one task; it includes the tenant
-	Tenant     addr.Tenant
+	Kind, Args  string
+	Count       uint32
+	Host, Rack  string // optional
+	Owner       uint64 // optional, for one task on a named host; see Machine.Owned
+	Name        string // optional, for one task; it includes the tenant
+	Tenant      addr.Tenant
+	SpreadGroup string // optional; it does not include the tenant
 }
 
 // Create creates every task of every group, or none.
@@ -47,6 +48,11 @@ func (op *Create) code(c *codec) {
 			codeTenant(c, &op.Groups[i].Tenant)
 		}
 	})
+	added(c, edition5, func() {
+		for i := range op.Groups {
+			text(c, &op.Groups[i].SpreadGroup)
+		}
+	})
 }
 
 func (op *Create) check() error {
@@ -55,7 +61,7 @@ func (op *Create) check() error {
 			return errors.New("a request that names an owner must create one task, on a named host")
 		}
 		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)), g.checkPinned(len(op.Groups)),
-			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack), g.Tenant.Check()); err != nil {
+			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack), g.Tenant.Check(), addr.CheckSpreadGroup(g.SpreadGroup)); err != nil {
 			return err
 		}
 	}
@@ -86,6 +92,9 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 	if refusal, ok := op.namesFree(m); !ok {
 		return refusal
 	}
+	if refusal, ok := m.mayJoin(op.joining()); !ok {
+		return refusal
+	}
 	for _, g := range op.Groups {
 		if h, refusal := g.place(m); h == nil {
 			return refusal
@@ -95,6 +104,11 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 	}
 	o := Outcome{Status: Committed}
 	for _, g := range op.Groups {
+		o.Count += g.Count
+		if g.Host == "" && g.SpreadGroup != "" {
+			m.createApart(g, &o)
+			continue
+		}
 		var shares []Placement
 		if g.Host != "" {
 			shares = []Placement{m.byName[g.Host].placement(int(g.Count))}
@@ -104,7 +118,6 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 		for _, share := range shares {
 			o.Task = cmp.Or(o.Task, m.create(m.Host(share.Host), g, share.Count))
 		}
-		o.Count += g.Count
 		o.Placements = append(o.Placements, shares...)
 	}
 	m.pruneKinds()
@@ -126,6 +139,9 @@ func (m *Machine) create(h *Host, g Group, n uint32) addr.Mapping {
 	}
 	m.setKind(first.ID, class{g.Kind, g.Tenant})
 	m.noteTenant(g.Tenant)
+	for i := addr.ID(0); i < addr.ID(n) && g.SpreadGroup != ""; i++ {
+		m.setSpreadGroup(first.ID+i, g.spreadName())
+	}
 	for i := addr.ID(0); i < addr.ID(n) && pinnedKind(g.Kind); i++ {
 		h.pinned = append(h.pinned, first.ID+i)
 	}
@@ -310,7 +326,7 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 	if op.FromCheckpoint {
 		return op.placeAtCheckpoint(m)
 	}
-	h, refusal := m.place(op.Host, wish{kind: kind, returns: kind == wire.ProgramKind && m.edition >= edition4})
+	h, refusal := m.placeApart(m.crowdFor(t.ID, op.Host), op.Host, wish{kind: kind, returns: kind == wire.ProgramKind && m.edition >= edition4})
 	if h == nil && kind == UnknownKind && m.edition >= edition2 {
 		return nil, Refusal(WrongState, "the kind of task %v was lost in a restore; name one to restart it", t.ID)
 	}

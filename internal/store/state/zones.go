@@ -75,5 +75,12 @@ func (m *Machine) crowded(h *Host, w wish) bool {
 	if w.burden != nil {
 		load += w.burden(h.ID).Coming
 	}
-	return load >= max(2*m.Counts().Tasks/len(m.byLocator), crowdedAbove)
+	if w.crowdedAt != 0 {
+		return load >= w.crowdedAt
+	}
+	return load >= m.crowdedAt()
+}
+
+func (m *Machine) crowdedAt() int {
+	return max(2*m.Counts().Tasks/max(len(m.byLocator), 1), crowdedAbove)
 }

@@ -152,7 +152,7 @@ func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string,
 	}
 	for _, h := range hosts {
 		err = CallStore(keys, h.Agent, func(store *client.Client) error {
-			group := client.TaskGroup{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name, Tenant: a.Tenant}
+			group := client.TaskGroup{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name, Tenant: a.Tenant, SpreadGroup: a.SpreadGroup}
 			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}})
 			a.ID = created.First
 			return err
