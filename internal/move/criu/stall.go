@@ -86,7 +86,7 @@ func (b *bulk) stall(engine mover.EngineName) mover.Stall {
 	}
 	hashed := min(b.hashed, b.unnamed) // An object's holes are not read.
 	private, unnamed := b.private-min(b.private, b.tracked), b.unnamed-hashed
-	whyPrivate := "it is in processes that are small, or too many"
+	whyPrivate := "it is in processes that are too small to be tracked"
 	if b.untracked != nil {
 		whyPrivate = b.untracked.Error()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/client"
 	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/kubernetes/internal/settings"
 )
 
 // atEveryWrite plays a move for each kind of owner, with a crash after each of its writes in turn.
@@ -167,5 +168,14 @@ func TestAPodMoveHasItsLimitAndItsFreeze(t *testing.T) {
 				t.Errorf("with %q the store was given %v, and the move is %+v", annotation, w.maxStall, s)
 			}
 		})
+	}
+}
+
+func TestTheDefaultLimitGetsNoPodEvicted(t *testing.T) {
+	c := &Controller{Config: Config{Settings: settings.Defaults()}}
+	p := &corev1.Pod{Spec: corev1.PodSpec{RuntimeClassName: new(api.RuntimeClass)}}
+	p.Annotations, p.Status.Phase = map[string]string{api.PolicyKey: string(api.Prefer)}, corev1.PodRunning
+	if limit, err := c.maxStall(p); limit != client.NoMaxStall {
+		t.Errorf("its limit is %v, with error %v", limit, err)
 	}
 }

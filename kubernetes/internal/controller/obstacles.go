@@ -54,6 +54,9 @@ func (c *Controller) maxStall(p *corev1.Pod) (time.Duration, error) {
 	if text, set := p.Annotations[api.MaxStallKey]; set {
 		return wire.ParseMaxStall(text)
 	}
+	if c.MaxStall == 0 && c.policy(p) == api.Prefer { // It would be evicted, to be spared a stall that nobody has objected to.
+		return client.NoMaxStall, nil
+	}
 	return c.MaxStall, nil
 }
 

@@ -34,6 +34,7 @@ func Foresee(processes []Process, o Options) (Outlook, error) {
 		return outlook, nil
 	}
 	sizes = slices.DeleteFunc(sizes, func(p sized) bool { return !p.worthTracking() })
-	outlook.Tracked, _ = resident(sizes[:min(len(sizes), maxHeirs)])
+	// Processes beyond maxHeirs count too, since most of what so many have is shared, and is not copied for each.
+	outlook.Tracked, _ = resident(sizes)
 	return outlook, nil
 }
