@@ -71,12 +71,6 @@ bugs:
       If the process that made a Unix connection has given up that user and another for good, or root while it keeps capabilities, or has ended and a thread has since been given its id, `SO_PEERCRED` names another process after a live move. The user and group are right.
     tests:
       - {package: tests/memory, name: TestAUnixConnectionStillNamesAProcessThatHasGivenUpTwoUsers}
-  - name: clock-read-under-a-handler
-    kind: wrong answer
-    text: >-
-      A signal's handler has interrupted `clock_gettime` in a task that has moved before, and the task moves live while that handler runs. That one reading of a monotonic clock can then be off by the difference of the hosts' uptimes.
-    tests:
-      - {package: tests/memory, name: TestNoThreadMovesInAHandlerThatHasInterruptedTheVDSO}
   - name: move-loses-a-late-signal
     kind: wrong answer
     text: >-

@@ -46,7 +46,7 @@ func TestStateIsCarried(t *testing.T) {
 		divided_areas new_divided_areas
 		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
-		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring
+		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring handler_has_left_vdso
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
 		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads robust_mutex
 		failed_children continued_child numa_policies login_keyring

@@ -1,13 +1,12 @@
 package memory
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
-	"perch.example/perch/tests/known"
+	"perch.example/perch/internal/linux/trace"
 )
 
 // In a time namespace the vDSO reads the host's clock, and adds the namespace's offset a few instructions later. A thread
@@ -38,13 +37,15 @@ func TestNoThreadMovesInTheMidstOfTheVDSO(t *testing.T) {
 	r.expectKept()
 }
 
-// The wrong reading itself takes hosts whose uptimes differ, so this shows only that such a thread is moved.
+// Such a thread would return into the vDSO with the source's reading.
 func TestNoThreadMovesInAHandlerThatHasInterruptedTheVDSO(t *testing.T) {
-	r := newKeeper(t, "handler_over_vdso")
-	var symptom error
-	if r.tryMove(new(move)) == nil {
-		symptom = errors.New("the thread has moved, and will return into the vDSO with the source's reading")
+	for _, habit := range []string{"handler_over_vdso", "handlers_over_vdso"} {
+		t.Run(habit, func(t *testing.T) {
+			r := newKeeper(t, habit)
+			if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), trace.ErrInHandler.Error()) {
+				t.Errorf("the move ended with %v", err)
+			}
+			r.expectKept()
+		})
 	}
-	r.expectKept()
-	known.Fails(t, "clock-read-under-a-handler", symptom)
 }

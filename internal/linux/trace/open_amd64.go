@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -68,7 +69,18 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
 		return 0, err
 	}
-	if err := Thread(pid).settle(deadline, outside); err != nil {
+	var stacks stackReader
+	defer stacks.close()
+	var inHandler error // The others must stop all the same, or they could not be let go.
+	settle := func(t Thread) error {
+		err := t.settle(deadline, outside, &stacks)
+		if errors.Is(err, ErrInHandler) {
+			inHandler = err
+			return nil
+		}
+		return err
+	}
+	if err := settle(Thread(pid)); err != nil {
 		return 0, err
 	}
 	seen := map[int]bool{pid: true}
@@ -76,7 +88,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 	for !hasThreads(pid, stopped) {
 		fresh, err := unseenThreads(pid, seen)
 		if err != nil || len(fresh) == 0 {
-			return stopped, err
+			return stopped, cmp.Or(err, inHandler)
 		}
 		settled := len(*g)
 		for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
@@ -85,7 +97,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			}
 		}
 		for _, t := range (*g)[settled:] {
-			err := t.settle(deadline, outside)
+			err := settle(t)
 			if err == nil {
 				stopped++
 			} else if !isEnding(int(t)) {
@@ -93,7 +105,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			}
 		}
 	}
-	return stopped, nil
+	return stopped, inHandler
 }
 
 // hasThreads reports whether a process has just so many, which is much cheaper to ask than their list.
@@ -127,19 +139,20 @@ func isEnding(tid int) bool {
 }
 
 // settle waits for a stop that holds no signal back, and that is outside some code.
-func (t Thread) settle(deadline time.Time, outside Code) error {
+func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
 		return err
 	}
-	if err := t.leave(outside, deadline, &regs); err != nil {
+	err := t.leave(outside, stacks, deadline, &regs)
+	if err != nil && !errors.Is(err, ErrInHandler) {
 		return err
 	}
-	return t.repeatIn(&regs, Call.IsEndless)
+	return cmp.Or(t.repeatIn(&regs, Call.IsEndless), err)
 }
 
 // awaitPlainStop is for a thread that has been interrupted. It passes signals on, takes back a call that the thread has
-// begun under PTRACE_SYSCALL, and reads the registers.
+// begun under PTRACE_SYSCALL unless that ends a handler, and reads the registers.
 func (t Thread) awaitPlainStop(deadline time.Time, regs *unix.PtraceRegs) (tookCallBack bool, _ error) {
 	for {
 		stop, err := t.waitUntil(deadline)
@@ -149,7 +162,7 @@ func (t Thread) awaitPlainStop(deadline time.Time, regs *unix.PtraceRegs) (tookC
 		if err := t.registers(unix.PTRACE_GETREGS, regs); err != nil || stop.Signal() == 0 && !stop.AtCall() {
 			return tookCallBack, err
 		}
-		if stop.AtCall() {
+		if stop.AtCall() && regs.Orig_rax != unix.SYS_RT_SIGRETURN {
 			tookCallBack, *regs = true, rewound(*regs)
 			regs.Orig_rax = math.MaxUint64
 			if err := t.registers(unix.PTRACE_SETREGS, regs); err != nil {

@@ -47,6 +47,9 @@ func (*Caller) InsertAll(uint64, []Call) error { return errors.ErrUnsupported }
 // SaveThreads saves nothing but on x86-64.
 func SaveThreads([]int) ([]Context, error) { return nil, nil }
 
+// LeaveVDSO moves no thread but on x86-64.
+func LeaveVDSO([]int) error { return nil }
+
 // RestoreThreads has nothing to restore.
 func RestoreThreads([]Context) ([]int, error) { return nil, nil }
 

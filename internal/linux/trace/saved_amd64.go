@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -64,14 +63,10 @@ func (t Thread) vectors(request uintptr, b []byte) (int, error) {
 	return int(v.Len), nil
 }
 
-// SaveThreads returns the contexts of some stopped threads of one process. Any that is in the vDSO first runs out of that.
+// SaveThreads returns the contexts of some stopped threads of one process.
 func SaveThreads(tids []int) (all []Context, err error) {
 	buffer := make([]byte, largestVectors)
-	vdso := sync.OnceValues(func() (Code, error) { return findVDSO(tids[0]) })
 	err = eachStopped(tids, func(d *detour) error {
-		if err := d.leaveVDSO(vdso); err != nil {
-			return err
-		}
 		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
 		err = errors.Join(err, d.leaveCriticalSection(), d.returnToWait())
 		all = append(all, Context{int(d.thread), d.regs, d.mask, bytes.Clone(bytes.TrimRight(buffer[:size], "\x00")), size})

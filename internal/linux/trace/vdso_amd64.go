@@ -33,46 +33,59 @@ func findVDSO(pid int) (c Code, err error) {
 	return c, err
 }
 
-// leave lets a stopped thread run in bursts until one ends outside some code, and updates regs. The thread makes no system
-// call meanwhile. Single steps would be quicker, but a tracer that died after one would leave its SIGTRAP to kill the process.
-func (t Thread) leave(c Code, deadline time.Time, regs *unix.PtraceRegs) (err error) {
-	for isAtCall := false; c.isRunBy(regs) && !isAtCall; {
+// leave lets a stopped thread run in bursts until one ends outside some code, and outside any handler that will return
+// there. It updates regs. The thread makes no system call meanwhile, so a handler that needs one gives [ErrInHandler].
+func (t Thread) leave(c Code, stacks *stackReader, deadline time.Time, regs *unix.PtraceRegs) (err error) {
+	const burstsForHandlers = 20
+	if c == (Code{}) {
+		return nil
+	}
+	for isAtCall, left := false, burstsForHandlers; ; {
+		if !c.isRunBy(regs) || isAtCall {
+			err := t.checkHandlers(regs, c, stacks)
+			if !errors.Is(err, ErrInHandler) || isAtCall || int64(regs.Orig_rax) >= 0 || left == 0 {
+				return err
+			}
+			left--
+		}
 		if time.Now().After(deadline) {
 			return errors.New("a thread stays in the vDSO")
 		}
-		if err := t.ptrace(unix.PTRACE_SYSCALL, 0); err != nil {
-			return err
-		}
-		_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
-		if err := t.Interrupt(); err != nil {
-			return err
-		}
-		if isAtCall, err = t.awaitPlainStop(deadline, regs); err != nil {
+		if isAtCall, err = t.burst(deadline, regs); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// leaveVDSO is for a thread of a process that job control has stopped.
-func (d *detour) leaveVDSO(find func() (Code, error)) error {
-	if int64(d.regs.Orig_rax) >= 0 {
-		return nil
+// burst lets a stopped thread run for a moment. Single steps would be quicker, but a tracer that died after one would leave
+// its SIGTRAP to kill the process.
+func (t Thread) burst(deadline time.Time, regs *unix.PtraceRegs) (isAtCall bool, _ error) {
+	// A filter would fail a call that is taken back.
+	if err := t.ptrace(unix.PTRACE_SETOPTIONS, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
+		return false, err
 	}
-	vdso, err := find()
+	if err := t.ptrace(unix.PTRACE_SYSCALL, 0); err != nil {
+		return false, err
+	}
+	_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
+	if err := t.Interrupt(); err != nil {
+		return false, err
+	}
+	return t.awaitPlainStop(deadline, regs)
+}
+
+// LeaveVDSO has some threads of a process that job control has stopped run out of the vDSO. They are then on their way back
+// to that stop. It returns [ErrInHandler] if one will return there.
+func LeaveVDSO(tids []int) error {
+	vdso, err := findVDSO(tids[0])
 	if errors.Is(err, ErrUnfit) { // It has none.
 		return nil
 	}
-	if err != nil || !vdso.isRunBy(&d.regs) {
+	if err != nil {
 		return err
 	}
-	// A filter would fail a call that is taken back.
-	if err := d.thread.ptrace(unix.PTRACE_SETOPTIONS, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
-		return err
-	}
-	const timeout = 10 * time.Second // The thread may have to wait for its cgroup's next share of a processor.
-	if err := d.thread.leave(vdso, time.Now().Add(timeout), &d.regs); err != nil {
-		return err
-	}
-	return ptraceWith(d.thread, unix.PTRACE_GETSIGMASK, &d.mask) // It may have entered a handler.
+	const timeout = 10 * time.Second // A thread may have to wait for its cgroup's next share of a processor.
+	var stacks stackReader
+	defer stacks.close()
+	return eachStopped(tids, func(d *detour) error { return d.thread.leave(vdso, &stacks, time.Now().Add(timeout), &d.regs) })
 }

@@ -141,7 +141,7 @@ func (t *Tree) findDatabases() {
 }
 
 // stopWhenMovable lets a tree run on for a moment whenever the stop has caught a JVM with a child, an io_uring in use or in two processes,
-// or SQLite with a file's numbers in hand or with a descriptor that has no connection yet.
+// SQLite with a file's numbers in hand or with a descriptor that has no connection yet, or a handler over a reading of a clock.
 func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 	const fewest, patience, longest = 50, 500 * time.Millisecond, 5 * time.Second
 	for tries, began := 1, time.Now(); ; tries++ {
@@ -154,6 +154,9 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 		if err == nil && tree.databases != nil {
 			err = tree.databases.update(tree, true)
 			stamp.At("source: databases surveyed")
+		}
+		if err == nil {
+			err = leaveClockCode(tree)
 		}
 		if _, unknown := errors.AsType[mover.Obstacle](err); !unknown && !errors.Is(err, sqlite.ErrBusy) {
 			return told, err

@@ -309,6 +309,9 @@ func (l *lineage) stopChild(v *visit) error {
 			}
 			failure = err
 		}
+		if errors.Is(failure, trace.ErrInHandler) { // On a busy host the thread must first get a processor.
+			time.Sleep((timeout - time.Until(deadline)) / 2)
+		}
 		_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
 	}
 	return fmt.Errorf("%v: %w", v.relative, failure)

@@ -4,6 +4,7 @@ package standby
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -83,6 +84,18 @@ func TestNoThreadIsStoppedInTheVDSO(t *testing.T) {
 		source.Thaw()
 		k.expectKept()
 	}
+}
+
+func TestNoThreadIsStoppedInAHandlerThatHasInterruptedTheVDSO(t *testing.T) {
+	k, _ := startContainer(t, 0, compile(t, "contained"), "handler-over-vdso")
+	k.expectKept()
+	source := must(k.engine.NewSource(k.pid, new(bytes.Buffer), k.source))
+	defer source.Close()
+	if err := source.Stop(); !errors.Is(err, trace.ErrInHandler) {
+		t.Fatalf("the stop ended with %v", err)
+	}
+	k.expectKept()
+	check(source.Stop())
 }
 
 // The engine reads what ptrace would give by itself, and so must agree with that.

@@ -449,19 +449,44 @@ static int few_processes(void) { return stays(!setrlimit(RLIMIT_NPROC, &(struct 
 
 static sem_t is_in_vdso;
 
-// It stays in the first handler that has interrupted the vDSO.
-static void stay_over_vdso(int signal, siginfo_t *info, void *context) {
-	enum { largest_vdso = 1 << 14 };
-	if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < largest_vdso) sem_post(&is_in_vdso), rest();
+static int has_interrupted_vdso(ucontext_t *context) {
+	enum { smallest_vdso = 1 << 13 };
+	return context->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < smallest_vdso;
 }
 
-static int handler_over_vdso(void) {
+// It stays in the first handler that has interrupted the vDSO.
+static void stay_over_vdso(int signal, siginfo_t *info, void *context) {
+	if (has_interrupted_vdso(context)) sem_post(&is_in_vdso), rest();
+}
+
+static int interrupt_vdso(void (*handler)(int, siginfo_t *, void *)) {
 	pthread_t reader;
-	sigaction(SIGUSR2, &(struct sigaction){.sa_sigaction = stay_over_vdso, .sa_flags = SA_SIGINFO}, 0);
+	sigaction(SIGUSR2, &(struct sigaction){.sa_sigaction = handler, .sa_flags = SA_SIGINFO}, 0);
 	pthread_create(&reader, 0, read_clock, 0);
 	while (sem_trywait(&is_in_vdso)) pthread_kill(reader, SIGUSR2), usleep(100);
 	return stays(1);
 }
+
+static int handler_over_vdso(void) { return interrupt_vdso(stay_over_vdso); }
+
+static void stay(int signal) { sem_post(&is_in_vdso), rest(); }
+
+// A second handler, on another stack, interrupts the first.
+static void nest_over_vdso(int signal, siginfo_t *info, void *context) {
+	static char stack[1 << 16];
+	if (!has_interrupted_vdso(context)) return;
+	sigaltstack(&(stack_t){stack, 0, sizeof stack}, 0);
+	sigaction(SIGURG, &(struct sigaction){.sa_handler = stay, .sa_flags = SA_ONSTACK}, 0);
+	raise(SIGURG);
+}
+
+static int handlers_over_vdso(void) { return interrupt_vdso(nest_over_vdso); }
+
+static void pass_over_vdso(int signal, siginfo_t *info, void *context) {
+	if (has_interrupted_vdso(context)) sem_post(&is_in_vdso);
+}
+
+static int handler_has_left_vdso(void) { return interrupt_vdso(pass_over_vdso); }
 
 static void tick(clockid_t clock, int flags, long first) { // each millisecond
 	timer_t timer;
@@ -1130,6 +1155,8 @@ int main(int count, char **words) {
 	HABIT(timers_of_one_signal);
 	HABIT(few_processes);
 	HABIT(handler_over_vdso);
+	HABIT(handlers_over_vdso);
+	HABIT(handler_has_left_vdso);
 	HABIT(clock_readers);
 	HABIT(threads_timer);
 	HABIT(narrowed);

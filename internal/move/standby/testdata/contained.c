@@ -16,6 +16,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/personality.h>
@@ -306,6 +307,32 @@ static void clock_reader(void) {
 	FOR_EACH_QUESTION {}
 }
 
+static volatile int is_over_vdso;
+
+static void *read_until_asked_twice(void *unused) {
+	while (*(volatile long *)&count < 2) now();
+}
+
+// It outlasts a tracer's bursts, since those make no system call.
+static void linger(int signal, siginfo_t *info, void *context) {
+	enum { smallest_vdso = 1 << 13 };
+	if (count > 1) return; // One more signal may have been waiting.
+	is_over_vdso = ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < smallest_vdso;
+	while (is_over_vdso) usleep(1000);
+}
+
+// Its first question puts a thread into a handler that has interrupted the vDSO, and its second lets that out.
+static void handler_over_vdso(void) {
+	pthread_t reader;
+	CHECK(!sigaction(SIGUSR2, &(struct sigaction){.sa_sigaction = linger, .sa_flags = SA_SIGINFO}, 0));
+	CHECK(!pthread_create(&reader, 0, read_until_asked_twice, 0));
+	FOR_EACH_QUESTION {
+		is_over_vdso = 0;
+		if (count == 2) CHECK(!pthread_join(reader, 0));
+		while (count == 1 && !is_over_vdso) pthread_kill(reader, SIGUSR2), usleep(1000);
+	}
+}
+
 static sigset_t only(int signal) {
 	sigset_t set;
 	sigemptyset(&set);
@@ -518,6 +545,7 @@ int main(int argc, char **argv) {
 	KIND(new_divided_areas);
 	KIND(timed_waits);
 	KIND(clock_reader);
+	KIND(handler_over_vdso);
 	KIND(sleeping_threads);
 	KIND(tiles);
 	KIND(own_directory);

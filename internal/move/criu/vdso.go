@@ -1,0 +1,27 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+
+	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/mover"
+)
+
+// leaveClockCode sees to it that no thread of a stopped tree will finish on one host a reading that it began on another.
+func leaveClockCode(tree Tree) error {
+	return tree.eachProcess(func(pid int, s status) error {
+		tids, err := awaitStop(pid, stopPatience)
+		if err != nil || len(tids) == 0 {
+			return err
+		}
+		_, err = spread(tids, func(share []int) ([]struct{}, error) { return nil, trace.LeaveVDSO(share) })
+		if _, unstopped := awaitStop(pid, stopPatience); unstopped != nil {
+			return unstopped
+		}
+		if errors.Is(err, trace.ErrInHandler) {
+			return mover.Obstacle{Reason: fmt.Sprintf("in process %q, %v", s.name, err), Remedy: "let that return, or move it cold"}
+		}
+		return err
+	})
+}
