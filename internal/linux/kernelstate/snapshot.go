@@ -60,6 +60,9 @@ type Key struct {
 	item   uint64
 }
 
+// AreaKey returns that of the memory area with some bounds.
+func AreaKey(start, end uint64) Key { return Key{Area, start, end} }
+
 // A Class says what an entry is of.
 type Class uint8
 

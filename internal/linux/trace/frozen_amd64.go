@@ -16,25 +16,19 @@ type Frozen struct{ threads group }
 // Freeze stops a running process. The caller must be locked to its thread, and end that thread after [Frozen.Thaw] or a
 // failure, since only that frees a thread which was slow to stop.
 //
-// No thread stops in the midst of clockCode, which is the vDSO. While one is in a handler that will return there, the process
-// runs on for a moment and is stopped again. If that lasts, the error is [ErrInHandler].
+// No thread stops in the midst of clockCode, which is the vDSO. If one is in a handler that will return there, the error is
+// [ErrInHandler], and the caller may try again.
 func Freeze(pid int, clockCode Code) (*Frozen, error) {
-	const tries, pause = 50, 200 * time.Microsecond
-	for try := 1; ; try++ {
-		f := new(Frozen)
-		stopped, err := f.threads.stop(pid, clockCode)
-		if err == nil {
-			err = f.awaitEnds(pid, stopped)
-		}
-		if err == nil {
-			return f, nil
-		}
-		f.Thaw()
-		if try == tries || !errors.Is(err, ErrInHandler) {
-			return nil, err
-		}
-		time.Sleep(time.Duration(try) * pause)
+	f := new(Frozen)
+	stopped, err := f.threads.stop(pid, clockCode)
+	if err == nil {
+		err = f.awaitEnds(pid, stopped)
 	}
+	if err != nil {
+		f.Thaw()
+		return nil, err
+	}
+	return f, nil
 }
 
 // awaitEnds returns once the process has only the threads that have stopped. The kernel's iterators end early if a thread

@@ -45,13 +45,15 @@ const (
 	vmDontFork, vmWipeOnFork     = 1 << 17, 1 << 25
 	vmDontDump, vmHuge, vmNoHuge = 1 << 26, 1 << 29, 1 << 30
 	vmKeyShift, vmKey            = 32, 15 << 32
+	// vmDroppable is for pages that the kernel may drop at any time. glibc keeps its state for getrandom in such.
+	vmDroppable = 1 << 40
 
 	// vmPassing note how the area is tracked, and how it was once charged.
 	vmPassing = vmTracked | vmSoftDirty | vmAccounted
 	vmAdvice  = vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
 	// vmChangeable can change without the loss of pages.
 	vmChangeable = vmAccess | vmKey | vmAdvice
-	vmCarried    = vmChangeable | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve
+	vmCarried    = vmChangeable | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve | vmDroppable
 )
 
 // advices has the values of madvise that set and clear each flag. Only the opposite advice clears one about huge pages.
@@ -294,6 +296,9 @@ func mapArea(t *Standby, a area, fd int) {
 	flags, offset := uint64(unix.MAP_FIXED|unix.MAP_PRIVATE), a.Base+a.Start
 	if a.isShared() {
 		flags = unix.MAP_FIXED | unix.MAP_SHARED
+	}
+	if a.Flags&vmDroppable != 0 {
+		flags = unix.MAP_FIXED | unix.MAP_DROPPABLE
 	}
 	if a.Flags&vmGrowsDown != 0 {
 		flags |= unix.MAP_GROWSDOWN

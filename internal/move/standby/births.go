@@ -29,7 +29,7 @@ type birth struct {
 	WasContinued bool
 	// Program is empty if it stays a copy of the forker.
 	Program string
-	VDSO    vdso
+	VDSO    sourceVDSO
 }
 
 const byFounder = 0
@@ -330,7 +330,7 @@ func (t *Standby) stayCopy(forker *Standby) (err error) {
 		return err
 	}
 	inheritKinds(t.stages, forker.stages)
-	t.areas, t.mapped, t.keys = forkedAreas(forker.areas), forker.mapped.clone(), forker.keys
+	t.areas, t.mapped, t.keys, t.vdso = forkedAreas(forker.areas), forker.mapped.clone(), forker.keys, forker.vdso
 	for _, a := range forker.rseqs {
 		if has := t.areaAt(a.address); has == nil || has.Flags&vmWipeOnFork != 0 {
 			continue

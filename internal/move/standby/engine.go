@@ -35,6 +35,8 @@ type Engine struct {
 	vectorsSize int
 	// processors are those that the mover may use.
 	processors []uint64
+	// vdsoImage is that of a new process.
+	vdsoImage []byte
 	// tick is the length of a jiffy.
 	tick time.Duration
 }
@@ -49,6 +51,11 @@ func Open() (*Engine, error) {
 }
 
 func (e *Engine) load() (err error) {
+	own, _, err := readVDSO(os.Getpid())
+	if err != nil {
+		return err
+	}
+	e.vdsoImage = own.Image
 	b := peek.NewBuilder()
 	if e.process, err = loadIterator[processRecord](b, overThreads); err != nil {
 		return err

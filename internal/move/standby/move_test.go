@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/peek"
-	"perch.example/perch/internal/linux/trace"
 )
 
 func (k *task) mustMove() {
@@ -262,36 +261,6 @@ func TestACutStreamLeavesOnlyTheSource(t *testing.T) {
 		if !errors.Is(err, errCut) {
 			t.Fatal(err)
 		}
-	}
-}
-
-func TestAnotherVDSOIsRefused(t *testing.T) {
-	own, _, err := readVDSO(os.Getpid())
-	check(err)
-	moved, otherCode, otherLayout := own, own, own
-	moved.Start += pageSize
-	otherCode.Image = slices.Clone(own.Image)
-	otherCode.Image[len(own.Image)-trace.LongestDetour-1]++
-	otherLayout.Areas = own.Areas[1:]
-	if own.canStandFor(moved) != nil || own.canStandFor(otherCode) == nil || own.canStandFor(otherLayout) == nil {
-		t.Error("only the address may differ")
-	}
-}
-
-func TestTheCodeThatAKilledMoverHasLeftIsCarried(t *testing.T) {
-	k := start(t, compile(t, "kinds"), "plain")
-	k.ask()
-	const left = "a detour"
-	found, _, err := readVDSO(k.pid)
-	check(err)
-	memory := must(os.OpenFile(procPath(k.pid, "mem"), os.O_WRONLY, 0))
-	defer memory.Close()
-	must(memory.WriteAt([]byte(left), int64(found.code().End)-trace.LongestDetour))
-	k.mustMove()
-	found, _, err = readVDSO(k.pid)
-	check(err)
-	if !strings.Contains(string(found.Image), left) {
-		t.Error("the standby lacks it")
 	}
 }
 

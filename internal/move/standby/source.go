@@ -27,7 +27,7 @@ const childBuffer = 32 << 10
 type preface struct {
 	Format int
 	Identity
-	VDSO vdso
+	VDSO sourceVDSO
 }
 
 // SourceOptions are a caller's parts of a move.
@@ -61,7 +61,7 @@ type Source struct {
 	parentThread *sourceThread
 	birth        birth
 	program      string
-	vdso         vdso
+	vdso         sourceVDSO
 
 	// givenProcessors are those that the first process's host gave it.
 	givenProcessors processorSet
@@ -120,7 +120,8 @@ func (s *Source) open() (err error) {
 	if s.pidfd, err = unix.PidfdOpen(s.pid, 0); err != nil {
 		return os.NewSyscallError("pidfd_open", err)
 	}
-	if s.vdso, _, err = readVDSO(s.pid); err != nil {
+	s.vdso.Original = s.engine.vdsoImage
+	if s.vdso.Tasks, _, err = readVDSO(s.pid); err != nil {
 		return inKind("vDSO", err)
 	}
 	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {

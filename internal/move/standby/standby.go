@@ -69,6 +69,8 @@ type Standby struct {
 	// connections are the descriptors that would tell their peers of a close, and changed those that the last round with an
 	// observation has made or renewed.
 	connections, changed map[int]bool
+	// vdso is nil unless this kernel's differs from the source's.
+	vdso *vdsoChange
 
 	// The rest is what the source is like, as each kind has left it for the later ones.
 	frozen         bool
@@ -137,18 +139,12 @@ func (t *Standby) open() (err error) {
 }
 
 // empty leaves a program that has just been started nothing but its vDSO, its standard streams and the stub.
-func (t *Standby) empty(source vdso) error {
+func (t *Standby) empty(source sourceVDSO) error {
 	if err := t.open(); err != nil {
 		return err
 	}
 	own, instruction, err := readVDSO(t.pid)
 	if err != nil {
-		return err
-	}
-	if err := own.canStandFor(source); err != nil {
-		return err
-	}
-	if err := own.copyDetour(t.memory, source); err != nil {
 		return err
 	}
 	if t.stub, err = newStub(t.pid, t.pidfd, instruction); err != nil {
@@ -157,7 +153,9 @@ func (t *Standby) empty(source vdso) error {
 	own.move(t.stub, parkAddress)
 	t.stub.add(unix.SYS_MUNMAP, 0, reserved.Start)
 	t.stub.add(unix.SYS_MUNMAP, reserved.End, highestAddress-reserved.End)
-	own.move(t.stub, source.Start)
+	if err := takeVDSO(t, own, &source); err != nil {
+		return err
+	}
 	fillStreams(t.stub)
 	// A launcher in Go, as runc is, may leave its own preemption pending across its exec. Setting the default action drops that.
 	t.stub.add(unix.SYS_RT_SIGACTION, uint64(unix.SIGURG), t.stub.place(bytesOf(new([4]uint64))), 0, signalSetSize)

@@ -50,6 +50,9 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 				if moves%2 == 1 {
 					k.beforeFreeze = k.expectKept // Its output goes to the old copy's pipe.
 				}
+				if moves == 3 {
+					k.pretendAnotherKernel()
+				}
 				k.moveContainer(c)
 				ask()
 			}

@@ -4,9 +4,9 @@ package standby
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -16,11 +16,19 @@ import (
 )
 
 // A vdso is the kernel's code in a process, with the areas of data beside it. The process holds addresses in that code, so
-// the standby's must be the same.
+// the standby's must be the same, or else lead to this kernel's as vdso_former.go describes.
 type vdso struct {
 	Start uint64
 	Areas []vdsoArea
 	Image []byte
+	// FreePlace is an address at which the process could have another.
+	FreePlace uint64
+}
+
+// A sourceVDSO also has the image as its kernel gives that to a new process. Movers may have changed the task's own.
+type sourceVDSO struct {
+	Tasks    vdso
+	Original []byte
 }
 
 type vdsoArea struct {
@@ -39,14 +47,18 @@ func readVDSO(pid int) (v vdso, instruction uint64, err error) {
 		return v, 0, err
 	}
 	defer func() { _ = memory.Close() }()
+	v.FreePlace = firstVDSOPlace
 	for line := range strings.Lines(string(maps)) {
 		fields := strings.Fields(line)
+		start, end, err := parseBounds(fields[0])
+		if err != nil {
+			return v, 0, err
+		}
+		if start < v.FreePlace+vdsoPlaceSize && end > v.FreePlace {
+			v.FreePlace = (end + vdsoPlaceSize - 1) &^ (vdsoPlaceSize - 1)
+		}
 		if len(fields) != 6 || fields[5] != "[vdso]" && !strings.HasPrefix(fields[5], "[vvar") {
 			continue
-		}
-		var start, end uint64
-		if _, err := fmt.Sscanf(fields[0], "%x-%x", &start, &end); err != nil {
-			return v, 0, err
 		}
 		if len(v.Areas) == 0 {
 			v.Start = start
@@ -70,29 +82,58 @@ func readVDSO(pid int) (v vdso, instruction uint64, err error) {
 	return v, instruction, nil
 }
 
+func parseBounds(text string) (start, end uint64, err error) {
+	first, last, _ := strings.Cut(text, "-")
+	if start, err = strconv.ParseUint(first, 16, 64); err != nil {
+		return 0, 0, err
+	}
+	end, err = strconv.ParseUint(last, 16, 64)
+	return start, end, err
+}
+
 func (v *vdso) code() trace.Code {
 	a := v.Areas[slices.IndexFunc(v.Areas, func(a vdsoArea) bool { return a.Name == "[vdso]" })]
 	return trace.Code{Start: v.Start + a.Offset, End: v.Start + a.Offset + a.Size}
 }
 
-func (v *vdso) canStandFor(source vdso) error {
-	body := len(v.Image) - trace.LongestDetour
-	if !slices.Equal(v.Areas, source.Areas) || len(source.Image) != len(v.Image) ||
-		kernelstate.VDSOSum(slices.Concat(source.Image[:body], v.Image[body:])) != kernelstate.VDSOSum(v.Image) {
-		return refuse("this host's kernel has another vDSO")
-	}
-	return nil
+// canStandFor reports whether a new process's has the source's code and layout.
+func (v *vdso) canStandFor(source *sourceVDSO) bool {
+	return slices.Equal(v.Areas, source.Tasks.Areas) && kernelstate.VDSOSum(v.Image) == kernelstate.VDSOSum(source.Original)
 }
 
-// copyDetour gives the standby the end of the source's image. A mover that was killed may have left code there, to which a
-// signal's handler may still return.
-func (v *vdso) copyDetour(memory *os.File, source vdso) error {
-	body := len(v.Image) - trace.LongestDetour
-	if bytes.Equal(v.Image[body:], source.Image[body:]) {
+// copyChanges gives the standby what movers have written into the source's image. One that was killed may have left code
+// there which a thread still runs, and CRIU marks a vDSO that it has added.
+func (v *vdso) copyChanges(memory *os.File, source *sourceVDSO) error {
+	image := bytes.Clone(v.Image)
+	for i, b := range source.Tasks.Image {
+		if b != source.Original[i] {
+			image[i] = b
+		}
+	}
+	if bytes.Equal(image, v.Image) {
 		return nil
 	}
-	_, err := memory.WriteAt(source.Image[body:], int64(v.code().Start)+int64(body))
+	_, err := memory.WriteAt(image, int64(v.code().Start))
 	return err
+}
+
+// takeVDSO follows the calls that have emptied the standby but for its own vDSO.
+func takeVDSO(t *Standby, own vdso, source *sourceVDSO) error {
+	if len(source.Original) != len(source.Tasks.Image) {
+		return refuse("its vDSO is not that of a 64-bit program")
+	}
+	isAlike, place := own.canStandFor(source), source.Tasks.FreePlace
+	if isAlike {
+		place = source.Tasks.Start
+	}
+	own.move(t.stub, place)
+	if err := t.stub.run(t.pid); err != nil {
+		return err
+	}
+	if isAlike {
+		return own.copyChanges(t.memory, source)
+	}
+	return replaceVDSO(t, own, source)
 }
 
 // move adds the calls that take the areas to another address.

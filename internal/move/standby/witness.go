@@ -175,9 +175,9 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	}
 	t.snapshot = &k.own
 	if t.frozen {
-		return refuseDifferences(slices.DeleteFunc(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen), t.isHostLimit))
+		return refuseDifferences(slices.DeleteFunc(t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen)), t.isHostLimit))
 	}
-	return k.judgeRound(t, kernelstate.Compare(k.source, &k.own, kernelstate.Running))
+	return k.judgeRound(t, t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Running)))
 }
 
 // judgeRound refuses a difference that no kind will mend, once it has been seen in two rounds.

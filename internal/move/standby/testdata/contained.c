@@ -1,6 +1,7 @@
 // Sets up the kind of state that its argument names. For each line that a client sends, it answers with a count of the
 // lines, and "kept" or the check that has failed. It also writes a line to its standard output.
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <grp.h>
@@ -307,6 +308,34 @@ static void clock_reader(void) {
 	FOR_EACH_QUESTION {}
 }
 
+// It calls the vDSO's functions at the addresses that it found at its start, and also while it moves.
+static void vdso_functions(void) {
+	void *vdso = dlopen("linux-vdso.so.1", RTLD_NOW | RTLD_NOLOAD);
+	long (*draw)(void *, size_t, unsigned, void *, size_t) = dlsym(vdso, "__vdso_getrandom");
+	struct { unsigned size, protection, flags, unused[13]; } asked;
+	void *state = 0;
+	if (draw) CHECK(!draw(0, 0, 0, &asked, ~0UL) && (state = mmap(0, 4096, asked.protection, asked.flags, -1, 0)) != MAP_FAILED);
+	CHECK(!pthread_create(&(pthread_t){0}, 0, read_clock, 0));
+	FOR_EACH_QUESTION {
+		for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_BOOTTIME; clock++) {
+			struct timespec before, read, after;
+			CHECK(!syscall(SYS_clock_gettime, clock, &before) && !clock_gettime(clock, &read) && !syscall(SYS_clock_gettime, clock, &after));
+			CHECK(before.tv_sec <= read.tv_sec && read.tv_sec <= after.tv_sec && !clock_getres(clock, &read) && read.tv_nsec);
+		}
+		struct timeval day;
+		time_t before = time(0);
+		CHECK(!gettimeofday(&day, 0) && before <= day.tv_sec && day.tv_sec <= syscall(SYS_time, 0) + 1);
+		unsigned processor = -1;
+		CHECK(!getcpu(&processor, 0) && processor != -1);
+		long random[2] = {0};
+		for (int i = 0; draw && i < 2; i++) CHECK(draw(&random[i], 8, 0, state, asked.size) == 8 && random[0] != random[1]);
+	}
+}
+
+static void takes_vdso_place(void) {
+	FOR_EACH_QUESTION if (count == 2) CHECK(mmap((void *)0x6a5a44000000, 1 << 20, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) != MAP_FAILED);
+}
+
 static volatile int is_over_vdso;
 
 static void *read_until_asked_twice(void *unused) {
@@ -546,6 +575,8 @@ int main(int argc, char **argv) {
 	KIND(timed_waits);
 	KIND(clock_reader);
 	KIND(handler_over_vdso);
+	KIND(vdso_functions);
+	KIND(takes_vdso_place);
 	KIND(sleeping_threads);
 	KIND(tiles);
 	KIND(own_directory);
