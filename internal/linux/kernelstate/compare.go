@@ -272,10 +272,10 @@ func (c *comparison) record(a, b *side, ours, theirs *shape) {
 		}
 		our, their := either.Usual, either.Usual
 		if f := pair.ours; f != nil {
-			our = f.At.in(ourWords[f.Stream])
+			our = f.value(ourWords)
 		}
 		if f := pair.theirs; f != nil {
-			their = f.At.in(theirWords[f.Stream])
+			their = f.value(theirWords)
 		}
 		if our != their {
 			c.report(Unequal, either.Name, fmt.Sprintf("%#x in the source, and %#x in the copy", our, their))

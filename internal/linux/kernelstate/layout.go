@@ -295,7 +295,11 @@ func (b *layoutBuilder) addField(r *rule, p position) {
 			name = fmt.Sprintf("%s+%d", name, done/8)
 		}
 		at := place{p.Offset + done, min(64, p.Width-done)}
-		b.layout.fields = append(b.layout.fields, field{Name: name, Stream: in, At: at, Usual: r.usual})
+		f := field{Name: name, Stream: in, At: at, Usual: r.usual}
+		if r.inTicks {
+			f.Tick = uint64(b.kernel.tick)
+		}
+		b.layout.fields = append(b.layout.fields, f)
 	}
 }
 

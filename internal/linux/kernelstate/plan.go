@@ -9,6 +9,7 @@ import (
 type plan struct {
 	schema                                          *schema
 	process, thread, area, descriptor, given, watch *layout
+	release                                         release
 	pids                                            pidReader
 
 	task struct {
@@ -30,6 +31,7 @@ func newPlan(c *compiler) (*plan, error) {
 		descriptor: c.layout("descriptor"), given: c.layout("given"), watch: c.layout("epitem"), pids: newPIDReader(s),
 		inodeSize: c.layout("inode").size, socketSize: c.layout("socket").size, sockSize: c.layout("tcp6_sock").size,
 	}
+	p.release = c.kernel.release
 	task, vma, file, fds, item := s.of("task_struct"), s.of("vm_area_struct"), s.of("file"), s.of("fdtable"), s.of("epitem")
 	p.task.leader, p.task.pid, p.task.files = task.member("group_leader"), task.member("thread_pid"), task.member("files")
 	p.task.flags, p.task.ioContext = task.member("flags"), task.member("io_context")

@@ -64,6 +64,9 @@ func runningKernel() (k kernel, err error) {
 	if k.release, err = parseRelease(unix.ByteSliceToString(system.Release[:])); err != nil {
 		return k, err
 	}
+	if k.tick, err = Tick(); err != nil {
+		return k, err
+	}
 	if k.securityModules, err = activeSecurityModules(); err != nil {
 		return k, err
 	}

@@ -29,11 +29,12 @@ type rule struct {
 	why       string
 	treatment treatment
 
-	mask   func(release) uint64 // for exceptBits
-	usual  uint64               // for usually
-	target string               // the table, for followed
-	name   string               // for derived
-	derive derivation
+	mask    func(release) uint64 // for exceptBits
+	usual   uint64               // for usually
+	inTicks bool                 // for jiffies
+	target  string               // the table, for followed
+	name    string               // for derived
+	derive  derivation
 }
 
 type treatment int

@@ -29,6 +29,7 @@ type field struct {
 	Stream stream `json:",omitempty"`
 	At     place  // among the record's words in that stream
 	Usual  uint64 `json:",omitempty"`
+	Tick   uint64 `json:",omitempty"` // in nanoseconds, for a member that counts jiffies
 }
 
 type linkShape struct {

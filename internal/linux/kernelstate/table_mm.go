@@ -22,7 +22,8 @@ var mmTable = table{
 		ignored("mm_cid pcpu_cid nr_cpus_allowed max_nr_cid mm_cid_next_scan sched_cache_grp numa_next_scan numa_scan_offset numa_scan_seq",
 			"They are the scheduler's working state."),
 		ignored("vma_writer_wait mm_lock_seq dup_waited dup_gave_up", aLock),
-		ignored("tlb_flush_pending tlb_flush_batched context.ctx_id context.tlb_gen context.next_trim_cpumask context.global_asid "+
+		ignored("tlb_flush_pending tlb_flush_batched tlb_flush_batch_pending tlb_flush_batch_flushed "+
+			"context.ctx_id context.tlb_gen context.next_trim_cpumask context.global_asid "+
 			"context.asid_transition", "They keep this host's TLBs right."),
 		ignored("ahead_gaps ahead_count ahead_debt", "They are a cache for the search for room."),
 		ignored("futex.phash futex_phash futex_phash_new futex_ref futex_batches futex_atomic", "It is the table in which waiting threads are found. Its size changes only speed."),
@@ -42,6 +43,9 @@ func passingMemoryFlags(r release) uint64 {
 	}
 	return mask
 }
+
+// PassingMemoryFlags returns the bits of mm_struct's flags that only note what this kernel has done with the memory.
+func (r *Reader) PassingMemoryFlags() uint64 { return passingMemoryFlags(r.plan.release) }
 
 // protectionKeys tells such a processor by execute_only_pkey, which on any other is never zero.
 func protectionKeys(s scope) link {

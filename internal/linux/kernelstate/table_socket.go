@@ -10,12 +10,36 @@ var socketTable = table{
 	name: "socket",
 	rules: []rule{
 		derived("sk", "sk ops", "The protocol says which structure this is.", protocolState),
-		exceptBits("flags", always(1<<0|1<<1|1<<2), "Those bits note that a caller has had to wait for room or data."),
+		derived("flags", "flags", "Kernels number them differently. Some note that a caller has had to wait for room or data.", socketFlags),
 		derived("connected", "state", "SS_CONNECTING lasts until the next call of connect, which a program need not make.", socketConnected),
 		ignored("wq.flags", "They note that a caller has had to wait for room or data."),
 		presence("wq.fasync_list", "It is there for O_ASYNC. The file has the owner."),
 		ignored("file", aMember),
 	},
+}
+
+// socketFlags has SO_PASSCRED, SO_PASSSEC and SO_PASSPIDFD, which Linux 6.16 moved into the sock, and then SOCK_SUPPORT_ZC and
+// SOCK_CUSTOM_SOCKOPT.
+func socketFlags(s scope) link {
+	const waited = 7
+	flags, pointer, sock := s.member("flags"), s.member("sk"), s.of("sock")
+	if _, haveMoved := sock.optional("sk_scm_credentials"); !haveMoved {
+		bits := numbering{waited, []int{3, 4, 7, 5, 6}}
+		return link{number: func(_ *walker, o object) uint64 { return bits.meaning(flags.in(o.raw)) }}
+	}
+	bits := numbering{waited, []int{absent, absent, absent, 3, 4}}
+	passes := [...]place{sock.member("sk_scm_credentials"), sock.member("sk_scm_security"), sock.member("sk_scm_pidfd")}
+	family := sock.member("__sk_common.skc_family")
+	return link{number: func(w *walker, o object) uint64 {
+		all, raw := bits.meaning(flags.in(o.raw)), w.read(pointer.in(o.raw), sock.size())
+		if family.in(raw) == unix.AF_INET || family.in(raw) == unix.AF_INET6 { // Another member lies there.
+			return all
+		}
+		for i, at := range passes {
+			all |= at.in(raw) << i
+		}
+		return all
+	}}
 }
 
 func socketConnected(s scope) link {

@@ -1,9 +1,11 @@
 package kernelstate
 
+import "slices"
+
 var taskTable = table{
 	name: "task_struct",
 	renamed: map[string]string{
-		"futex.robust_list": "robust_list", "futex.compat_robust_list": "compat_robust_list",
+		"futex.state": "futex_state", "futex.robust_list": "robust_list", "futex.compat_robust_list": "compat_robust_list",
 		"rseq.usrptr": "rseq", "rseq.len": "rseq_len", "rseq.sig": "rseq_sig",
 	},
 	rules: []rule{
@@ -22,7 +24,7 @@ var taskTable = table{
 		ignored("real_fs", "It is the same as fs, except while the kernel borrows another for a call."),
 
 		exceptBits("flags", always(passingTaskFlags), "Those bits record the thread's past, or last for a part of one call."),
-		exceptBits("thread_info.flags", passingThreadFlags, "Those bits ask for work on the way back to user space, or are a tracer's."),
+		derived("thread_info.flags", "thread_info.flags", "Kernels number them differently. Some ask for work on the way back to user space, or are a tracer's.", threadFlags),
 		exceptBits("thread_info.syscall_work", always(tracedCallWork), "Those bits belong to the host's tracing and auditing."),
 		derived("blocked", "blocked saved_sigmask restore_sigmask real_blocked",
 			"A call such as ppoll puts the thread's own mask aside until it returns.", blockedSignals),
@@ -35,6 +37,7 @@ var taskTable = table{
 			"A thread inherits them from its runtime, which differs between hosts. Only a choice of its own is to be carried."),
 		derived("ioprio", "io_context", "The kernel makes the context when it first needs one, and only its priority is the thread's.", ioPriority),
 		derived("slice", "se", "Only a slice that sched_setattr chose is the thread's. The rest is the scheduler's.", customSlice),
+		derived("uclamp_req", "uclamp_req", "Only a bound that sched_setattr chose is the thread's, and some kernels have none.", chosenClamps),
 		compared("dl.dl_runtime dl.dl_deadline dl.dl_period dl.flags", "They are the parameters of SCHED_DEADLINE."),
 		ignored("__state saved_state on_cpu on_rq is_blocked wake_entry wakee_flips wants_idle_core wakee_flip_decay_ts last_wakee "+
 			"recent_used_cpu wake_cpu prio rt dl dl_server sched_class sched_task_group throttle_node throttled throttle_skips "+
@@ -84,21 +87,42 @@ const passingTaskFlags = 0x1 | 0x40 | 0x100 | 0x800 | 0x2000 | 0x8000 | 0x40000 
 // tracedCallWork is SYSCALL_WORK_SYSCALL_TRACEPOINT, TRACE, AUDIT and EXIT_TRAP.
 const tracedCallWork = 1<<1 | 1<<2 | 1<<4 | 1<<6
 
-// passingThreadFlags leaves the bits for speculation, RDTSC, CPUID and ports. Only a tracer sets TIF_SINGLESTEP and
-// TIF_FORCED_TF, and the kernel clears them as that lets go.
-func passingThreadFlags(r release) uint64 {
+// threadNumbering has TIF_SSBD, SPEC_IB, SPEC_L1D_FLUSH, NOCPUID, NOTSC, IO_BITMAP and ADDR32. Only a tracer sets TIF_SINGLESTEP
+// and TIF_FORCED_TF, and the kernel clears them as that lets go.
+func threadNumbering(r release) numbering {
 	const forcedTrap = 1 << 24
 	if r.atLeast(6, 18) {
 		// The low half is the generic flags. Then come TIF_NEED_FPU_LOAD, SPEC_FORCE_UPDATE and SINGLESTEP.
-		return 0xffff | 1<<19 | 1<<23 | forcedTrap | 1<<25
+		return numbering{0xffff | 1<<19 | 1<<23 | forcedTrap | 1<<25, []int{16, 17, 18, 20, 21, 22, 27}}
 	}
 	// These are TIF_NOTIFY_RESUME, SIGPENDING, NEED_RESCHED, SINGLESTEP, USER_RETURN_NOTIFY, UPROBE, PATCH_PENDING,
 	// NEED_FPU_LOAD, NOTIFY_SIGNAL, POLLING_NRFLAG and SPEC_FORCE_UPDATE.
-	mask := uint64(1<<1 | 1<<2 | 1<<3 | 1<<4 | 1<<11 | 1<<12 | 1<<13 | 1<<14 | 1<<17 | 1<<21 | 1<<23 | forcedTrap)
-	if r.atLeast(6, 13) {
-		mask |= 1 << 5 // TIF_NEED_RESCHED_LAZY took bit 4, and TIF_SINGLESTEP moved here.
+	passing := uint64(1<<1 | 1<<2 | 1<<3 | 1<<4 | 1<<11 | 1<<12 | 1<<13 | 1<<14 | 1<<17 | 1<<21 | 1<<23 | forcedTrap)
+	if r.atLeast(6, 13) { // TIF_NEED_RESCHED_LAZY took bit 4, and the next two moved up.
+		return numbering{passing | 1<<5, []int{6, 9, 10, 15, 16, 22, 29}}
 	}
-	return mask
+	return numbering{passing, []int{5, 9, 10, 15, 16, 22, 29}}
+}
+
+func threadFlags(s scope) link {
+	flags, bits := s.member("thread_info.flags"), threadNumbering(s.kernel.release)
+	return link{number: func(_ *walker, o object) uint64 { return bits.meaning(flags.in(o.raw)) }}
+}
+
+// chosenClamps has 16 bits for each bound on the thread's use of a processor.
+func chosenClamps(s scope) link {
+	both, has := s.optional("uclamp_req") // It takes CONFIG_UCLAMP_TASK.
+	if !has {
+		return link{number: func(*walker, object) uint64 { return 0 }}
+	}
+	bound := s.of("uclamp_se")
+	value, isChosen, size := bound.member("value"), bound.member("user_defined"), bound.size()
+	return link{number: func(_ *walker, o object) (all uint64) {
+		for raw := range slices.Chunk(both.bytes(o.raw), size) {
+			all = all<<16 | isChosen.in(raw)*(value.in(raw)+1)
+		}
+		return all
+	}}
 }
 
 func blockedSignals(s scope) link {

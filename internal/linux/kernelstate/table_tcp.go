@@ -3,6 +3,7 @@ package kernelstate
 import (
 	"bytes"
 	"strings"
+	"time"
 )
 
 const relearned = "They are TCP's estimates of the path and its timers, which a restored connection learns again."
@@ -14,6 +15,8 @@ var connectionTable = table{
 		carried("icsk_accept_queue.rskq_accept_head icsk_accept_queue.rskq_accept_tail icsk_accept_queue.qlen icsk_accept_queue.young "+
 			"icsk_accept_queue.fastopenq.rskq_rst_head icsk_accept_queue.fastopenq.rskq_rst_tail icsk_accept_queue.fastopenq.qlen icsk_inet.sk.sk_ack_backlog",
 			"They are the connections that have no descriptor yet."),
+		jiffies("icsk_rto_min icsk_delack_max", 0),
+		jiffies("icsk_rto_max", 2*time.Minute), // That is TCP_RTO_MAX, which no socket could change before Linux 6.15.
 		ignored("icsk_accept_queue.synflood_warned", "It only keeps a warning from being logged twice."),
 		ignored("icsk_bind_hash icsk_bind2_hash unhashed_state", aMember),
 		ignored("icsk_af_ops icsk_sync_mss", "They follow from the addresses."),
@@ -79,6 +82,7 @@ var tcpTable = table{
 	rules: []rule{
 		live("copied_seq rcv_nxt snd_una write_seq urg_data", "They move with the data."),
 		live("repair", "The copy's sockets are made in repair mode, and must have left it before they run."),
+		jiffies("keepalive_time keepalive_intvl linger2", 0),
 		exceptBits("nonagle", always(4), "TCP_NAGLE_PUSH lasts until the next packet."),
 		ignored("inet_conn.icsk_inet.sk.sk_receive_queue.qlen", "It counts packets, whose bounds do not matter in a stream."),
 		carried("snd_nxt snd_wnd snd_wl1 max_window rcv_wnd rcv_wup rcv_mwnd_seq window_clamp snd_up urg_seq out_of_order_queue",
@@ -87,6 +91,7 @@ var tcpTable = table{
 		ignored("rx_opt.wscale_ok", "It matters only in the handshake, which has left the two scales."),
 		exceptBits("rx_opt.sack_ok", always(4), "TCP_DSACK_SEEN notes that the peer has reported a duplicate, which it will do again."),
 		derived("use", "segs_in segs_out", "They only show whether a socket has been used since an earlier snapshot.", noteUse),
+		ignored("snd_cwnd_clamp", "It is the kernel's or the route's bound on the window, which no call sets."),
 		ignored("repair_queue", "It matters only in repair mode."),
 		ignored("af_specific", "It follows from the addresses."),
 		ignored("rx_opt.ts_recent_stamp rx_opt.ts_recent rx_opt.rcv_tsval rx_opt.rcv_tsecr rx_opt.saw_tstamp rx_opt.dsack rx_opt.num_sacks "+

@@ -9,6 +9,8 @@ var unixTable = table{
 		derived("peer_name", "", "It is what getpeername returns, and all that is known of a peer in another process.", unixName(true)),
 		derived("path", "path", "It is the socket's file, which may have been renamed or removed since the bind.", socketPath),
 		usually("sk.sk_scm_rights", 1, "Before Linux 6.16 a Unix socket could not refuse descriptors."),
+		compared("sk.sk_scm_unused", "A later kernel may give them a use."),
+		ignored("sk.sk_txrehash", "Only TCP uses it, and here other members may overlay it."),
 		live("inq_len", "It counts the queued bytes."),
 		refused("scm_stat.nr_fds", "descriptors are on their way through it"),
 		ignored("peer_wq peer_wake", "They list who waits for room. A stopped thread waits again when it resumes."),

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cilium/ebpf/btf"
 )
@@ -19,7 +20,7 @@ func otherKernels(t *testing.T) []kernel {
 		version, err := parseRelease(filepath.Base(path))
 		check(t, err)
 		modules := []securityModule{moduleLockdown, moduleCapability, moduleLandlock, moduleYama, moduleAppArmor, moduleTomoyo, moduleBPF}
-		all = append(all, kernel{types: types, release: version, securityModules: modules})
+		all = append(all, kernel{types: types, release: version, tick: 4 * time.Millisecond, securityModules: modules})
 	}
 	return all
 }

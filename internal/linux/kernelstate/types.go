@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/cilium/ebpf/btf"
 )
@@ -12,6 +13,7 @@ import (
 type kernel struct {
 	types   *btf.Spec
 	release release
+	tick    time.Duration // the length of a jiffy
 	// securityModules are the active ones, in the order in which they were given room in each security blob.
 	securityModules []securityModule
 }

@@ -78,7 +78,7 @@ func (e *Engine) load() (err error) {
 	if e.oneFile, err = loadFileReader(b); err != nil {
 		return err
 	}
-	if e.tick, err = readTick(); err != nil {
+	if e.tick, err = kernelstate.Tick(); err != nil {
 		return err
 	}
 	if e.vectors, err = readVectorLayout(); err != nil {

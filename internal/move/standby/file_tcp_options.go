@@ -227,10 +227,3 @@ func setCongestion(fd int, name string) error {
 	}
 	return setOptions(fd, []socketOption{{unix.SOL_TCP, unix.TCP_CONGESTION, []byte(name)}})
 }
-
-// readTick returns the length of one of the kernel's jiffies.
-func readTick() (time.Duration, error) {
-	var tick unix.Timespec
-	err := unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick)
-	return time.Duration(tick.Nano()), os.NewSyscallError("clock_getres", err)
-}

@@ -68,9 +68,6 @@ const (
 	dumpFilterShift, dumpFilterBits = 2, 0x1ff << 2
 	// noHugePages is MMF_DISABLE_THP.
 	noHugePages = 1 << 24
-	// passingMemoryFlags note what the kernel has done with the memory: MMF_VM_MERGEABLE, VM_HUGEPAGE, HUGE_ZERO_FOLIO, HAS_UPROBES,
-	// RECALC_UPROBES, MULTIPROCESS and HAS_PINNED.
-	passingMemoryFlags = 1<<16 | 1<<17 | 1<<18 | 1<<19 | 1<<20 | 1<<26 | 1<<27
 	// stoppedByJobControl is SIGNAL_STOP_STOPPED.
 	stoppedByJobControl = 1
 )
@@ -89,13 +86,13 @@ type processState struct {
 	Program, Root, Directory string
 }
 
-func (r *processRecord) state(pid int) (p processState, err error) {
+func (r *processRecord) state(e *Engine, pid int) (p processState, err error) {
 	p = processState{
 		Fixed: r.Fixed, Layout: r.Layout, Umask: r.Umask, Dumpable: r.Dumpable & dumpableBits, NoHugePages: r.MemoryFlags&noHugePages != 0,
 		IsSubreaper: r.IsSubreaper != 0, OOMScore: int16(r.OOMScore), OOMFloor: int16(r.OOMFloor),
 		Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
 		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
-		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | passingMemoryFlags),
+		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | e.states.PassingMemoryFlags()),
 	}
 	if p.Root, err = os.Readlink(procPath(pid, "root")); err != nil {
 		return p, err
@@ -138,7 +135,7 @@ func (*processKind) send(s *Source) (err error) {
 		return refuse("job control has stopped it")
 	}
 	var m processMessage
-	if m.State, err = s.process.state(s.pid); err != nil {
+	if m.State, err = s.process.state(s.engine, s.pid); err != nil {
 		return err
 	}
 	if m.Auxiliary, err = os.ReadFile(procPath(s.pid, "auxv")); err != nil {
@@ -157,7 +154,7 @@ func (k *processKind) receive(t *Standby) error {
 		if err != nil {
 			return err
 		}
-		fresh, err := record.state(t.pid)
+		fresh, err := record.state(t.engine, t.pid)
 		if err != nil {
 			return err
 		}

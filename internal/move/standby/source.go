@@ -127,7 +127,7 @@ func (s *Source) open() (err error) {
 	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
 		return err
 	}
-	state, err := s.process.state(s.pid)
+	state, err := s.process.state(s.engine, s.pid)
 	if err != nil {
 		return inKind("process", err)
 	}
