@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"reflect"
 	"runtime"
 	"slices"
@@ -35,8 +36,9 @@ func features() map[string]bool {
 	return all
 }
 
-// neededFeatures are this machine's, less the barriers to speculation that no thread of some trees has raised.
-func neededFeatures(trees []Tree) ([]byte, error) {
+// neededFeatures are this machine's, less the barriers to speculation that no thread of some trees has raised, and then
+// the trees' likenesses.
+func neededFeatures(trees []Tree, isDryRun bool) ([]byte, error) {
 	raised, err := raisedBarriers(trees)
 	if err != nil {
 		return nil, err
@@ -45,7 +47,14 @@ func neededFeatures(trees []Tree) ([]byte, error) {
 	for _, b := range barriers {
 		all[b.name] = raised[b.name]
 	}
-	return encodeFeatures(all), nil
+	alike, err := neededLikenesses(trees, isDryRun)
+	if err != nil {
+		return nil, err
+	}
+	if len(all)+len(alike) > math.MaxUint8 {
+		return nil, errors.New("the task has too many AppArmor profiles to list")
+	}
+	return encodeFeatures(all, alike...), nil
 }
 
 // A feature travels as a short hash of its name, since a report has little room.
@@ -56,14 +65,17 @@ func hashFeature(name string) featureHash {
 	return featureHash(sum[:])
 }
 
-// encodeFeatures returns a count, and a hash of each that a machine has.
-func encodeFeatures(all map[string]bool) []byte {
-	encoded := []byte{0}
+// encodeFeatures returns a count, a hash of each that a machine has, and some more hashes.
+func encodeFeatures(all map[string]bool, more ...featureHash) []byte {
+	var hashes []featureHash
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if hash := hashFeature(name); all[name] {
-			encoded[0]++
-			encoded = append(encoded, hash[:]...)
+		if all[name] {
+			hashes = append(hashes, hashFeature(name))
 		}
+	}
+	encoded := []byte{byte(len(hashes) + len(more))}
+	for _, hash := range append(hashes, more...) {
+		encoded = append(encoded, hash[:]...)
 	}
 	return encoded
 }
@@ -80,18 +92,20 @@ func CheckProcessor(needs []byte) (rest []byte, err error) {
 		names[hashFeature(name)] = name
 	}
 	var lacking []string
+	var hashes []featureHash
 	for hash := range slices.Chunk(needs[1:end], size) {
+		hashes = append(hashes, featureHash(hash))
 		if name, known := names[featureHash(hash)]; known && !ours[name] { // a later build may know more
 			lacking = append(lacking, name)
 		}
 	}
 	if len(lacking) > 0 {
-		err = mover.Obstacle{
+		return needs[end:], mover.Obstacle{
 			Reason: fmt.Sprintf("the target's processors lack %.200s, which the task may be using", strings.Join(lacking, ", ")),
 			Remedy: "choose another target, or stop it and start it there",
 		}
 	}
-	return needs[end:], err
+	return needs[end:], checkLikenesses(hashes)
 }
 
 // processor is the carrier that refuses such a target before the freeze, and one that cannot give the task its limits on
@@ -101,12 +115,12 @@ type processor struct{}
 func (processor) Name() string { return "processor" }
 
 func (processor) Assess(_ context.Context, trees []Tree, report *mover.Report) (err error) {
-	report.Needs, err = neededFeatures(trees)
+	report.Needs, err = neededFeatures(trees, true)
 	return err
 }
 
 func (processor) SendAhead(_ context.Context, trees []Tree, to io.Writer) error {
-	needed, err := neededFeatures(trees)
+	needed, err := neededFeatures(trees, false)
 	if err != nil {
 		return err
 	}
