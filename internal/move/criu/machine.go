@@ -11,10 +11,14 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/trace"
 )
 
 // The oldest CRIU is 4.2. Earlier ones cannot restore TCP connections on current kernels, or leave a restore stopped.
 const oldestMajor, oldestMinor = 4, 2
+
+const whereCRIU = "/usr/share/doc/perch/containers.md says where to get it"
 
 // noSettings keeps CRIU from reading /etc/criu/default.conf and ~/.criu, which are there for its other users.
 const noSettings = "--no-default-config"
@@ -50,7 +54,14 @@ func Check(ctx context.Context) (warnings []string, err error) {
 	if err := unix.Statfs("/run", &run); err != nil || run.Type != unix.TMPFS_MAGIC {
 		warnings = append(warnings, "/run is not a tmpfs, so CRIU probes the kernel again in every freeze, which adds over 100 ms")
 	}
-	return warnings, checkKernel(ctx)
+	running, err := runningRelease()
+	if err != nil {
+		return warnings, err
+	}
+	if !trace.Supported {
+		warnings = append(warnings, "this is not x86-64, so CRIU carries every task, with all its memory in the freeze, and more tasks are refused")
+	}
+	return append(warnings, kernelWarnings(running)...), checkKernel(ctx)
 }
 
 // environment is CRIU's. Its tar would drop a tmpfs's extended attributes, and the fractions of its times.
@@ -80,7 +91,7 @@ const limitStack = `[ "$(ulimit -s)" != unlimited ] || ulimit -S -s 8192`
 func checkVersion(ctx context.Context) error {
 	path, err := exec.LookPath("criu")
 	if err != nil {
-		return fmt.Errorf("moving tasks with CRIU needs version 4.2 or later: %w", err)
+		return fmt.Errorf("moving tasks with CRIU needs version 4.2 or later: %w; %s", err, whereCRIU)
 	}
 	var major, minor int
 	out, err := criuCommand(ctx, "--version").Output()
@@ -91,7 +102,7 @@ func checkVersion(ctx context.Context) error {
 		return fmt.Errorf("ask %s for its version: %w", path, err)
 	}
 	if slices.Compare([]int{major, minor}, []int{oldestMajor, oldestMinor}) < 0 {
-		return fmt.Errorf("%s is version %d.%d, and moving tasks needs 4.2 or later", path, major, minor)
+		return fmt.Errorf("%s is version %d.%d, and moving tasks needs 4.2 or later; %s", path, major, minor, whereCRIU)
 	}
 	return nil
 }
