@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"reflect"
@@ -75,6 +76,9 @@ func findReusableFd(stat func()) { stat() }
 
 // ourCode counts as SQLite's, since this program has its messages.
 var ourCode = uint64(reflect.ValueOf(unixClose).Pointer())
+
+// It needs the header too, which the compiler would otherwise turn into numbers.
+func init() { _, _ = io.WriteString(io.Discard, header) }
 
 func TestAProcessIsBusyWhileAGoroutineIsSetAsideWithAnID(t *testing.T) {
 	for name, c := range map[string]struct {
