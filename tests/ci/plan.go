@@ -66,6 +66,9 @@ func newPlan(o options, tools string, cores int) (*plan, error) {
 	return p, nil
 }
 
+// firstBuilds lead to long jobs, or to ones that need the whole machine, which is cheapest to clear early.
+var firstBuilds = []string{"build:tests", "build:current-runc-tests", "build:race"}
+
 // order makes the builds that most jobs wait for go first, and the undisturbed jobs wait for every build.
 func (p *plan) order() {
 	var background, first []*queue.Job
@@ -74,7 +77,7 @@ func (p *plan) order() {
 			continue
 		}
 		background = append(background, job)
-		if job == p.buildPerch || job == p.buildReleases || job.Name == "build:tests" || job.Name == "build:race" {
+		if job == p.buildPerch || job == p.buildReleases || slices.Contains(firstBuilds, job.Name) {
 			first = append(first, job)
 		}
 	}
