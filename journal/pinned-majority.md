@@ -1,7 +1,5 @@
 # One replica is dead, and another reboots
 
-**State: designed and model-checked in part. None of it is built.**
-
 **The problem.** A replica that has rebooted may have an old disk, so it has no vote until it has caught up. With one of three dead, nobody is left to let it back in, and moves stop until an operator vouches.
 [The reason](returning-replicas.md) is a run in which B and C commit without A, C dies, and B returns with an old disk. A cannot tell that from a plain reboot of B.
 
@@ -42,10 +40,63 @@ The first sketch had a pin of one entry, and a compare-and-set at the witnesses.
 | `REVERTED`: a witness goes back with its memory | 6 | Loses a commit | 4.5 million |
 | `ANY_MAJORITY` founds an era | 2 | Loses a commit | 22,000 |
 
-**So the design is not yet proved at the depth at which its planted faults show.** The first model spent two terms on each entry, and at five terms it passed even without witnesses. Finish the search at six terms, or more, before building.
+**So the design is not yet proved at the depth at which its planted faults show.** The first model spent two terms on each entry, and at five terms it passed even without witnesses. 
 The model also lacks five replicas, changes of members, a replica that is reverted with its memory, and an election or a founding that other steps interrupt.
 
 A reverted witness loses a commit only together with an old disk. Quorums of witnesses that meet in two would bear one.
+
+## How it was built
+
+| Way to make quorums have all of the members | Verdict |
+|---|---|
+| Give the absent seats to ids that nobody has, by Raft's own changes of members | It needs no new entry, and is the same for five. But breaking it is then a new era, and a replica that was only cut off must rejoin. On paper only. |
+| Every holder ignores outsiders, as first designed | A member that lags would ignore a rightful leader. On paper only. |
+| **Only whoever counts applies the rule** | Chosen. Raft elects nobody who lacks a committed pin, so voters need no rule. It is one test on each answer, and can only lose messages, so it cannot harm Raft's own safety. |
+
+We tried again to do without witnesses, by letting one member alone break a pin. That member then is the witness: it covers the other's reboot and death, and neither of its own. So half of the cases get better, and half worse.
+
+Half of the witnesses can break a pin, and over half must answer for its use. With two routers, the store so keeps going wherever it did before as long as one runs.
+A router that shares a machine with a member reboots with it. So others are preferred, and a cluster that has only such routers gains nothing. Hosts could be witnesses there; that is not built.
+
+A witness keeps one number, the highest broken pin, so it needs no list. A pin that ends by its entries is broken at the witnesses too, which also covers a second old disk.
+
+### What went wrong
+
+| Mistake | What showed it |
+|---|---|
+| A leader ended the pin as soon as a member came back under a fresh id, since those in reach no longer matched it. The entry never committed, but the pin was no longer sealed, just when it was needed. | The first scripted test, in 5 cases of 12 |
+| A leader that had just started took itself for unsure who ran, and so ended the pin, and made another half a second later. | Real processes that rebooted twice in that time, in 1 run of 52 |
+| The simulation caught no planted bug in 160 seeds. | Its routers remembered revisions, which hid the losses, and chance rarely brought back the right majority with the right disk. It now goes back to earlier moments on purpose. |
+
+### Planted bugs
+
+| Rule removed | Seeds that lost a commit, of about 300 | Scripted test |
+|---|---|---|
+| Only members' answers count | 2 | `TestABrokenPinIsNeverUsed` |
+| A break waits for the witnesses | 2 | The same |
+| A restarted witness is another | 3 | The same |
+| Two entries end a pin | 1 | The same |
+| All of the members must be present | 1 | `TestAPinIsUsedOnlyByAllOfItsMembers` |
+| Only a sealed pin is used | None | `TestAProposedPinIsNeverUsed` |
+| Answers must be later than the stop | None | `TestAnswersFromBeforeABreakFoundNoEra` |
+| An outsider counts nobody | None | `TestAReplicaOutsideAPinLeadsNobody` |
+| A snapshot has the pin | None | `TestASnapshotKeepsThePin` |
+
+So a seed is a weak test of these rules, and the scripted tests are the guard.
+
+### What it gains and costs
+
+On real processes and three busy cores, with one replica dead, a task was created this long after the last start. Before, each case waited for an operator.
+
+| Fault | 9 runs |
+|---|---|
+| One reboots | 0.7 to 1.2 s |
+| One's uptime jumps by 2 s | 0.5 to 0.9 s |
+| Both reboot, one with an old disk | 0.4 to 0.9 s |
+
+A healthy store sends nothing more. There is one new wait: a member dies, an outsider returns, and over half of the witnesses are gone too. A vouch ends that, and loses nothing.
+
+`one-dead-and-one-rebooted` and `one-dead-and-one-clock-that-jumps` still fail, since their second fault follows the first within half a second, before there is a pin.
 
 ## What no pin can do
 

@@ -7,7 +7,7 @@
 **The change of members** had been [mended](../members-and-keys.md) already. `TestTheLeaderMayDieAtAnyStepOfAChange` guards it, and passes on 4,000 seeds. Until a change is answered, an election
 needs a majority of the old members as well as of the new, or the two sets could each elect a leader.
 
-**One dead and one rebooted cannot be cured.** Take replicas A, B and C, of which A is dead, B has rebooted, and C runs on. In one run B's disk is sound. In another, C was cut off, A and B committed
+**One dead and one rebooted cannot be cured if they come together.** With a second between them, [a pin](../pinned-majority.md) now cures it. Take replicas A, B and C, of which A is dead, B has rebooted, and C runs on. In one run B's disk is sound. In another, C was cut off, A and B committed
 something, and B came back with a copy of its disk from before that. That is one bad disk, which the brief allows. B and C have the same bytes and hear the same messages in both runs, even if C was the
 leader, since it cannot tell a silent A and B from a cut. If they served in the first run they would serve in the second, without a confirmed commit. Routers do not help: the caller may have been answered before any heard of it.
 
