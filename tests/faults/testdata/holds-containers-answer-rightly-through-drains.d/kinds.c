@@ -1,4 +1,5 @@
 // The activities of busy.c that each keep one kind of descriptor or timer in use.
+#include <linux/aio_abi.h>
 #include <sys/inotify.h>
 #include <sys/signalfd.h>
 #include <termios.h>
@@ -137,5 +138,31 @@ static void terminal(void) {
 	}
 }
 
+// async_io keeps direct reads and writes under way, as InnoDB does. Each buffer rests between its uses, and must stay as it was read.
+static void async_io(void) {
+	enum { SLOTS = 256, SIZE = 16 * PAGE, AT_ONCE = 16 };
+	static long marks[SLOTS];
+	char *pool = mmap(0, SLOTS * SIZE, RW, ANONYMOUS, -1, 0);
+	int fd = open("pool", O_RDWR | O_CREAT | O_DIRECT, 0600);
+	aio_context_t context = 0;
+	need(fd >= 0 && !ftruncate(fd, SLOTS * SIZE) && !syscall(SYS_io_setup, AT_ONCE, &context));
+	for (long first = 0; step(0); first = (first + AT_ONCE) % SLOTS) {
+		for (int writes = 1; writes >= 0; writes--) {
+			struct iocb requests[AT_ONCE], *list[AT_ONCE];
+			struct io_event events[AT_ONCE];
+			for (long i = 0, slot = first; i < AT_ONCE; i++, slot++) {
+				for (long at = 0; writes && at < SIZE; at += PAGE) if (!marked(pool + slot * SIZE + at, marks[slot])) fail("buffer %ld differs", slot);
+				if (writes) marks[slot] = random();
+				for (long at = 0; at < SIZE; at += PAGE) mark(pool + slot * SIZE + at, writes ? marks[slot] : -1);
+				*(list[i] = &requests[i]) = (struct iocb){.aio_lio_opcode = writes, .aio_fildes = fd, (long)pool + slot * SIZE, SIZE, slot * SIZE};
+			}
+			need(syscall(SYS_io_submit, context, AT_ONCE, list) == AT_ONCE);
+			usleep(random() % 5000);
+			for (long left = AT_ONCE, n; left > 0; left -= n > 0 ? n : 0)
+				if ((n = syscall(SYS_io_getevents, context, 1, left, events, 0)) > 0) need(events[0].res == SIZE);
+		}
+	}
+}
+
 #define KIND_ACTIVITIES {"datagrams", datagrams}, {"messages", messages}, {"watches", watches}, {"memfds", memfds}, \
-	{"deleted-files", deleted_files}, {"posix-timers", posix_timers}, {"terminal", terminal}
+	{"deleted-files", deleted_files}, {"posix-timers", posix_timers}, {"terminal", terminal}, {"async-io", async_io}
