@@ -3,6 +3,39 @@
 Each tester was a model that had not written the code. It had the promises and the known bugs, and showed each find on unchanged programs, by a script with a control.
 The scripts are in `tests/faults/testdata`.
 
+## Of trees, more kinds of descriptor, pins and stall limits
+
+This processor has AMX and protection keys. Every run had three cores, so no figure here is one of speed. Each move's engine was read from the task's history.
+
+**The tools.** `holds-containers-answer-rightly-through-drains` gained 23 activities. Those of `family.c` fork, share memory in five ways, take turns under four kinds of lock, and leave zombies and orphans.
+Those of `kinds.c` leave datagrams, messages and events unread, and keep timers, unnamed files and direct I/O in use. Some 30 odd cases were also played in the form of `holds-ordinary-tasks-move`.
+
+### Found
+
+| What | Engine | Commit | How | Fixed in |
+|---|---|---|---|---|
+| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | |
+| **A timerfd that is due, and whose interrupt has yet to run, never fires.** It was lost after 7 moves, and after 17. | Standby | ee4dbecc | Reading what the comparison leaves to the engine; `move-stops-a-timerfd-that-is-due` | 9dc4397c |
+| **A child that has failed with 128 is collected as a success,** and 255 becomes 127. The news of a continued child is lost. | CRIU | ee4dbecc | `zombies` and `stops`; `move-changes-a-childs-news` | 24949d17 |
+| **Forked workers swell from 58 to 299 MiB** if they share written pages of a private mapping whose file is still open. It was a regression. | CRIU | 14a9c8a0 | Reading that fix | 1a32ea92 |
+| The same, from 58 to 298 MiB | Standby | Before trees landed | The same case | |
+| The reader of a named pipe sees a hang-up before any writer has come. | CRIU | ee4dbecc | An odd case | 24949d17 |
+| A watch on a symbolic link goes deaf. | CRIU | ee4dbecc | An odd case | Refused since 24949d17 |
+| The default limit on stalls would evict a pod that prefers to move. | | 04ac5ed7 | Only reading | b1a867d6 |
+| `CLOCK_MONOTONIC_COARSE` can go back by a tick, and `CLOCK_MONOTONIC_RAW` by all that NTP has slewed the two hosts apart. | Both | ee4dbecc | Only reading, since it takes two kernels | |
+
+### What held
+
+| Run | Engine | Commit | Result |
+|---|---|---|---|
+| Power cuts of the source, the target or both, under a Podman container with SQLite, a journal and renamed files. Seeds 7501 on ext4 and 7502 on XFS cut in mid-move, and 7503 just after the commit. | Standby | ee4dbecc | 25 cuts, and all 11,253 confirmed writes were kept. |
+| `holds-standbys-checkpoint-resumes`: either end dies once the standby is finished, the other's agent and movers are killed, and the checkpoint is resumed. | Standby | ee4dbecc | It held at both ends, under Podman and containerd. |
+| Forked and shared memory, locks, shells and `exec` | CRIU | ee4dbecc | 104 and 132 moves, but for the zombies above |
+| Direct I/O, and AIO with requests under way | Standby; CRIU | 8f817681 | 22 and 26 moves |
+| `holds-commits-while-one-replica-is-away`, seeds 7511 to 7513 | | c14392d1 | 3,457 confirmed tasks through 111 rounds of faults, in which pins founded 54 eras |
+
+That last script did not notice a planted bug, in which no pin was ever taken for broken. The likely reason is that routers remember the latest revision, which also keeps an old log from founding an era. So it tests the whole, and not the witnesses.
+
 ## Of the standby
 
 This processor has AMX and protection keys. Every run had four cores, so no figure here is one of speed.
