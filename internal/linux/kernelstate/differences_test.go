@@ -113,8 +113,9 @@ var processChanges = []change{
 	{"a watch on another file", aWatch + `; q, _ = os.pipe(); k = os.dup(r)`, `swap(r, q)`, "fd[5].watch[3].ffd.file"},
 	{"inotify's mask", `i = call(294, 0); call(254, i, b".", 2)`, `call(254, i, b".", 4)`, "fd[3].object.watches.fsn_mark.mask"},
 	{"a memfd's size", `m = os.memfd_create("m")`, `os.truncate(m, 1)`, "fd[3].object.i_size"},
-	{"a pidfd", "", `os.pidfd_open(1)`, "fd[3].object"},
-	{"netlink", "", `s = socket(AF_NETLINK, SOCK_RAW)`, "fd[3].object.sk"},
+	{"a pidfd for another file", aFile, `os.close(f); os.pidfd_open(1)`, "fd[3].object"},
+	{"a netlink group", `s = socket(AF_NETLINK, SOCK_RAW)`, `s.setsockopt(270, 1, 1)`, "fd[3].object.sk.groups"},
+	{"a packet socket", "", `s = socket(AF_PACKET, SOCK_RAW)`, "fd[3].object.sk"},
 
 	{"a backlog", aConnection, `l.listen(7)`, ".sk_max_ack_backlog"},
 	{"shutdown", aConnection, `s.shutdown(SHUT_RD)`, ".sk_shutdown"},

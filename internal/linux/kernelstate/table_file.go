@@ -67,6 +67,11 @@ var namelessTable = table{
 	},
 }
 
+var pidfdTable = table{
+	name: "pidfd", structure: "inode", rest: "They are the host's names for the process.",
+	rules: []rule{derived("pid", "i_private", "The process knows the other by number.", pidAt("i_private", 0))},
+}
+
 var ownerTable = table{
 	name: "fown_struct",
 	rules: []rule{
@@ -145,7 +150,7 @@ func (t fileTyper) isNameless(w *walker, file object) bool {
 func descriptorPath(s scope) link {
 	at, typer, paths := s.member("f_path"), newFileTyper(s), newPathReader(s)
 	return link{text: func(w *walker, o object) []byte {
-		if _, magic := typer.of(w, o); magic == unix.SOCKFS_MAGIC || magic == unix.PIPEFS_MAGIC || magic == unix.ANON_INODE_FS_MAGIC {
+		if _, magic := typer.of(w, o); hasNoPaths(magic) {
 			return nil
 		}
 		path := paths.resolve(w, at.bytes(o.raw))
@@ -163,7 +168,7 @@ func descriptorObject(s scope) link {
 	const writable, memoryDevices, minorBits = 2, 1, 20
 	private, path, mode, flags := s.member("private_data"), s.member("f_path"), s.member("f_mode"), s.member("f_flags")
 	typer, paths, socket, pipe := newFileTyper(s), newPathReader(s), s.layout("socket"), s.layout("pipe_inode_info")
-	nameless := s.layout(namelessTable.name)
+	nameless, pidfd := s.layout(namelessTable.name), s.layout(pidfdTable.name)
 	anonymous := map[string]*layout{
 		"[eventfd]": s.layout("eventfd_ctx"), "[eventpoll]": s.layout("eventpoll"),
 		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"), "inotify": s.layout(inotifyTable.name),
@@ -171,12 +176,14 @@ func descriptorObject(s scope) link {
 	return link{children: func(w *walker, o object) {
 		address := private.in(o.raw)
 		switch format, magic := typer.of(w, o); {
-		case flags.in(o.raw)&unix.O_PATH != 0 && magic != unix.SOCKFS_MAGIC && magic != unix.PIPEFS_MAGIC && magic != unix.ANON_INODE_FS_MAGIC:
+		case flags.in(o.raw)&unix.O_PATH != 0 && !hasNoPaths(magic):
 			// It is only a name.
 		case magic == unix.SOCKFS_MAGIC && address != 0:
 			w.child(socket, address)
 		case format == unix.S_IFIFO && address != 0:
 			w.child(pipe, address)
+		case magic == unix.PID_FS_MAGIC:
+			w.child(pidfd, typer.inode.in(o.raw))
 		case magic == unix.ANON_INODE_FS_MAGIC:
 			name := string(paths.resolve(w, path.bytes(o.raw)).name)
 			if anonymous[name] == nil || address == 0 {
@@ -194,6 +201,10 @@ func descriptorObject(s scope) link {
 			w.obstacle(Unsupported, fmt.Sprintf("no table describes a file of type %#o on a file system of type %#x", format, magic))
 		}
 	}}
+}
+
+func hasNoPaths(magic uint64) bool {
+	return magic == unix.SOCKFS_MAGIC || magic == unix.PIPEFS_MAGIC || magic == unix.ANON_INODE_FS_MAGIC || magic == unix.PID_FS_MAGIC
 }
 
 func storesFiles(magic uint64) bool {

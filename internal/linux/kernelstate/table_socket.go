@@ -53,7 +53,7 @@ func protocolState(s scope) link {
 	pointer, size := s.member("sk"), sock.size()
 	family, kind, protocol := sock.member("__sk_common.skc_family"), sock.member("sk_type"), sock.member("sk_protocol")
 	peerPort, state := sock.member("__sk_common.skc_dport"), sock.member("__sk_common.skc_state")
-	udp, udp6, local := s.layout("udp_sock"), s.layout("udp6_sock"), s.layout("unix_sock")
+	udp, udp6, local, netlink := s.layout("udp_sock"), s.layout("udp6_sock"), s.layout("unix_sock"), s.layout("netlink_sock")
 	tcp := [...]*layout{s.layout(tcpTable.name), s.layout(connectedTable.name), s.layout(endedTable.name)}
 	tcp6 := [...]*layout{s.layout(tcp6Table.name), s.layout(connected6Table.name), s.layout(ended6Table.name)}
 	// stage chooses among those.
@@ -80,6 +80,8 @@ func protocolState(s scope) link {
 			w.child(udp, address)
 		case found[0] == unix.AF_UNIX:
 			w.child(local, address)
+		case found[0] == unix.AF_NETLINK:
+			w.child(netlink, address)
 		default:
 			w.obstacle(Unsupported, fmt.Sprintf("no table describes a socket of family %d, type %d and protocol %d", found[0], found[1], found[2]))
 		}

@@ -2,8 +2,11 @@ package kernelstate
 
 import (
 	"bytes"
+	"net/netip"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const relearned = "They are TCP's estimates of the path and its timers, which a restored connection learns again."
@@ -66,7 +69,7 @@ func inherited6Rules() []rule {
 func endedRules(tcp string) []rule {
 	return []rule{
 		carried(within(tcp, "copied_seq rcv_nxt"), "Only the unread data between them still matters."),
-		ignored(within(tcp, "snd_una write_seq rx_opt.mss_clamp rx_opt.snd_wscale rx_opt.rcv_wscale rx_opt.tstamp_ok rx_opt.sack_ok"),
+		ignored(within(tcp, "write_seq rx_opt.mss_clamp rx_opt.snd_wscale rx_opt.rcv_wscale rx_opt.tstamp_ok rx_opt.sack_ok"),
 			"No more packets will pass."),
 		ignored(tcp+inetPath+"sk.__sk_common.skc_num", "It says whether the socket still holds its port. What getsockname shows is compared."),
 	}
@@ -80,7 +83,9 @@ func within(prefix, members string) string {
 var tcpTable = table{
 	name: "tcp_sock",
 	rules: []rule{
-		live("copied_seq rcv_nxt snd_una write_seq urg_data", "They move with the data."),
+		live("copied_seq rcv_nxt write_seq urg_data", "They move with the data."),
+		derived("snd_una", "snd_una", "It moves with the data. Over loopback it moves while both ends are stopped, and the other end's rcv_nxt stands for it.",
+			acknowledged),
 		live("repair", "The copy's sockets are made in repair mode, and must have left it before they run."),
 		jiffies("keepalive_time keepalive_intvl linger2", 0),
 		exceptBits("nonagle", always(4), "TCP_NAGLE_PUSH lasts until the next packet."),
@@ -130,6 +135,24 @@ func noteUse(s scope) link {
 			w.descriptor.use = mix(w.descriptor.use, at.in(o.raw))
 		}
 		return 0
+	}}
+}
+
+// acknowledged is zero for a connection that has ended, since no more packets will pass, and for one over loopback.
+func acknowledged(s scope) link {
+	common := func(name string) place { return s.member(inetPath + "sk.__sk_common." + name) }
+	oldest, state, family := s.member("snd_una"), common("skc_state"), common("skc_family")
+	own4, peer4, own6, peer6 := common("skc_rcv_saddr"), common("skc_daddr"), common("skc_v6_rcv_saddr"), common("skc_v6_daddr")
+	return link{stream: liveStream, number: func(_ *walker, o object) uint64 {
+		own, peer := own6, peer6
+		if family.in(o.raw) == unix.AF_INET {
+			own, peer = own4, peer4
+		}
+		address, _ := netip.AddrFromSlice(peer.bytes(o.raw))
+		if state.in(o.raw) == unix.BPF_TCP_CLOSE || address.Unmap().IsLoopback() || bytes.Equal(own.bytes(o.raw), peer.bytes(o.raw)) {
+			return 0
+		}
+		return oldest.in(o.raw)
 	}}
 }
 

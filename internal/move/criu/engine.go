@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"os"
 	"sync"
 
@@ -79,8 +78,9 @@ func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
 	if err := p.checkMayUseStandbys(trees); err != nil {
 		return nil, err
 	}
+	loops := new(standby.Loops) // The containers of a pod may be connected to one another.
 	for _, tree := range trees {
-		d, err := planDeparture(p.workload.(standbyHost), tree)
+		d, err := planDeparture(p.workload.(standbyHost), tree, loops)
 		if err != nil {
 			all.close()
 			return nil, err
@@ -106,14 +106,6 @@ func (p *Pipeline) checkMayUseStandbys(trees []Tree) error {
 	}
 	if len(refusals) >= standbyTries {
 		return errors.New(refusals[len(refusals)-1])
-	}
-	return nil
-}
-
-// admitConnection fails for one over loopback, whose ends would go on talking while they were read.
-func admitConnection(local, remote netip.AddrPort) error {
-	if loops(local.Addr(), remote.Addr()) {
-		return fmt.Errorf("it has a connection to its own port %d", remote.Port())
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ type standbyArrival struct {
 	standby *standby.StandbyTree
 	failure error
 	pid     int
+	// subscribes says that the finished tree hears of changes to its network.
+	subscribes bool
 	// pending counts the streams of the freeze that must be applied before the standby's last areas.
 	pending   sync.WaitGroup
 	unapplied error
@@ -144,7 +146,18 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 		p.trees[i].Root = a.pid
 	}
 	defer stamp.At("target: completed")
-	return p.applyRules(t)
+	if err := p.applyRules(t); err != nil {
+		return err
+	}
+	for i, a := range p.arrivals {
+		if !a.subscribes {
+			continue
+		}
+		if err := dropNetworkNews(p.trees[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitAll has the standbys wait for some streams, whose readers it wraps. giveUp ends the wait for any that never began.
@@ -200,7 +213,7 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 	}
 	stamp.At("target: held")
 	finished := a.standby
-	a.standby = nil
+	a.standby, a.subscribes = nil, finished.Subscribes()
 	return finished.Release()
 }
 

@@ -414,12 +414,6 @@ func TestAnOptionThatIsNotCarriedIsRefusedBeforeTheFreeze(t *testing.T) {
 	p.mustRefuse("save_syn")
 }
 
-func TestTheCallerMayRefuseAConnection(t *testing.T) {
-	p := startPuppet(t, compile(t, "puppet"))
-	p.source.AdmitConnection = func(local, remote netip.AddrPort) error { return fmt.Errorf("%v to %v", local, remote.Addr()) }
-	p.mustRefuse(fmt.Sprintf("[%v]:7000 to %v", task6, client6))
-}
-
 func TestADescriptorThatIsReusedLateIsTheNewConnection(t *testing.T) {
 	p := startPuppet(t, compile(t, "puppet"))
 	at := netip.AddrPortFrom(task6, 8000)

@@ -91,6 +91,8 @@ var fileTypes = []struct {
 	{"UDP socket", claimsUDP, func() openFile { return new(udpSocket) }},
 	{"Unix socket", claimsUnix, func() openFile { return new(unixSocket) }},
 	{"inotify", claimsFileWatcher, func() openFile { return new(fileWatcher) }},
+	{"netlink socket", claimsNetlink, func() openFile { return new(netlinkSocket) }},
+	{"pidfd", claimsProcessFile, func() openFile { return new(processFile) }},
 	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
 }
 

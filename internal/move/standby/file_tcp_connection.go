@@ -62,19 +62,30 @@ type connection struct {
 
 func claimsConnection(r *fileRecord) bool { return isTCP(r) && r.Socket.Ends.RemotePort != 0 }
 
-func (*connection) canBeEarly(r *fileRecord) bool { return r.Socket.State == unix.BPF_TCP_ESTABLISHED }
+// canBeEarly is false over loopback, where a copy's keep-alive would be answered.
+func (*connection) canBeEarly(r *fileRecord) bool {
+	return r.Socket.State == unix.BPF_TCP_ESTABLISHED && !r.Socket.isLoop()
+}
 
 // hasSameEvents is false if there is data to send, since the copy's queue may leave more room than the source's.
 func (c *connection) hasSameEvents() bool { return c.isPlain }
 
 func (c *connection) read(s *Source, r *fileRecord) error {
-	if admit := s.options.AdmitConnection; admit != nil {
-		if err := admit(r.Socket.ends()); err != nil {
-			return refuse("%v", err)
-		}
-	}
 	c.Options = r.Socket.lastingOptions(s.engine.tick)
-	return c.readState(s, r)
+	if !r.Socket.isLoop() {
+		return c.readState(s, r)
+	}
+	if r.Socket.State != unix.BPF_TCP_ESTABLISHED {
+		return refuse("descriptor %d is a connection to the task itself that is opening or closing", r.FD)
+	}
+	if err := checkConnection(r); err != nil {
+		return err
+	}
+	wasPlain := r.Socket.isPlain()
+	s.tree.loops().settle(&r.Socket)
+	err := c.readState(s, r)
+	c.isPlain = wasPlain
+	return err
 }
 
 // readState reads all that packets and data change. While the source runs, it leaves out the queues.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/netip"
 	"sync/atomic"
 )
 
@@ -17,13 +16,14 @@ var errProcessor = errors.New("this host cannot use standbys: they need x86-64")
 // These are described where they are implemented.
 type (
 	Engine        struct{}
+	Loops         struct{}
 	SourceTree    struct{}
 	StandbyTree   struct{}
 	Identity      struct{ Program string }
 	SourceOptions struct {
 		Streams          [3]string
 		Contained, Alone bool
-		AdmitConnection  func(local, remote netip.AddrPort) error
+		Loops            *Loops
 		BeforeRepair     func() error
 	}
 	TargetOptions struct {
@@ -48,6 +48,9 @@ func (*SourceTree) Thaw()                                   {}
 func (*SourceTree) Freeze() error                           { return errProcessor }
 func (*SourceTree) Close()                                  {}
 
+func (*Loops) Check() error { return errProcessor }
+
+func (*StandbyTree) Subscribes() bool  { return false }
 func (*StandbyTree) PIDs() map[int]int { return nil }
 func (*StandbyTree) Release() error    { return errProcessor }
 func (*StandbyTree) Discard() error    { return errProcessor }

@@ -5,7 +5,6 @@ package standby
 import (
 	"bufio"
 	"encoding/gob"
-	"net/netip"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -39,8 +38,8 @@ type SourceOptions struct {
 	Contained bool
 	// Alone refuses a process that has a child.
 	Alone bool
-	// AdmitConnection, unless it is nil, is shown the ends of each new connection, with IPv4's mapped. Its error is a refusal.
-	AdmitConnection func(local, remote netip.AddrPort) error
+	// Loops, unless it is nil, is shared with the other trees of the same network namespace, and the caller must check it.
+	Loops *Loops
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.

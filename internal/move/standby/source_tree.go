@@ -42,6 +42,7 @@ type SourceTree struct {
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks      chan struct{}
 	fileEvents fileEvents
+	ownLoops   Loops
 
 	// The rest is this round's. unborn are the processes that the target lacks.
 	frozen          bool
@@ -346,8 +347,10 @@ func (tree *SourceTree) lastRound() (err error) {
 	if tree.root.stoppedAt, err = readClocks(tree.root.pid); err != nil {
 		return err
 	}
-	_, err = tree.round(tree.stopped)
-	return err
+	if _, err := tree.round(tree.stopped); err != nil {
+		return err
+	}
+	return tree.ownLoops.Check()
 }
 
 // Kill ends the frozen processes, which run no further instruction. Close must follow.

@@ -3,6 +3,7 @@
 #include "contained.c"
 #undef main
 #include <arpa/inet.h>
+#include <linux/rtnetlink.h>
 #include <netinet/tcp.h>
 #include <stddef.h>
 #include <sys/inotify.h>
@@ -161,6 +162,12 @@ static int gives(int fd, const char *text) {
 	return read(fd, got, sizeof got) == strlen(text) && !memcmp(got, text, strlen(text));
 }
 
+static int events(int fd) {
+	struct pollfd asked = {fd, POLLIN};
+	poll(&asked, 1, 0);
+	return asked.revents;
+}
+
 static int takes_a_client(int server, int type, const char *text) {
 	return !close(connected(bound(type, 0), text)) && !close(accept(server, 0, 0));
 }
@@ -275,16 +282,71 @@ static void udp_sockets(void) {
 	}
 }
 
+static void loop(const char *host, int *ends) {
+	struct sockaddr_in6 any = address("::", 0);
+	int server = socket(AF_INET6, SOCK_STREAM, 0);
+	CHECK(!bind(server, (void *)&any, sizeof any) && !listen(server, 1));
+	struct sockaddr_in6 to = address(host, port_of(server));
+	CHECK(!connect(ends[0] = socket(AF_INET6, SOCK_STREAM, 0), (void *)&to, sizeof to) && (ends[1] = accept(server, 0, 0)) >= 0);
+}
+
+// The busy pair is caught with data that is unread, or has yet to be acknowledged.
+static void own_connections(void) {
+	static int busy[2];
+	int idle[2], unread[2];
+	loop("::1", idle), loop("::ffff:127.0.0.1", unread), loop("fd70:6572:6368::1", busy);
+	void *converse(void *unused) {
+		for (long turn = 0, got;; turn++) {
+			CHECK(write(busy[turn % 2], &turn, 8) == 8);
+			usleep(turn % 3 * 500);
+			CHECK(recv(busy[!(turn % 2)], &got, 8, MSG_WAITALL) == 8 && got == turn);
+		}
+	}
+	CHECK(!pthread_create(&(pthread_t){0}, 0, converse, 0));
+	for (;;) {
+		put(unread[0], "there"), put(unread[1], "back");
+		await_question();
+		put(idle[0], "a");
+		CHECK(gives(unread[1], "there") && gives(unread[0], "back") && gives(idle[1], "a"));
+	}
+}
+
+static void full_own_connection(void) {
+	int ends[2];
+	long sent = 0;
+	static char much[1 << 16];
+	loop("::1", ends);
+	for (long n; (n = send(ends[0], much, sizeof much, MSG_DONTWAIT)) > 0;) sent += n;
+	FOR_EACH_QUESTION if (count == 2) for (long n; sent > 0; sent -= n) CHECK((n = read(ends[1], much, sizeof much)) > 0);
+}
+
+static void route_watcher(void) {
+	struct sockaddr_nl name = {AF_NETLINK, .nl_groups = RTMGRP_IPV4_RULE | RTMGRP_IPV6_PREFIX}, now;
+	int fd = socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE), unbound = socket(AF_NETLINK, SOCK_DGRAM, NETLINK_ROUTE);
+	CHECK(!bind(fd, (void *)&name, sizeof name) && !setsockopt(fd, SOL_NETLINK, NETLINK_EXT_ACK, &(int){1}, sizeof(int)));
+	FOR_EACH_QUESTION {
+		struct { struct nlmsghdr header; struct ifinfomsg link; char room[8000]; } message = {{32, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = 1}};
+		CHECK(write(fd, &message, 32) == 32 && read(fd, &message, sizeof message) > 32 && message.header.nlmsg_type == RTM_NEWLINK);
+		CHECK(!getsockname(fd, (void *)&now, &(socklen_t){sizeof now}) && now.nl_groups == name.nl_groups && now.nl_pid == getpid());
+	}
+}
+
+static void process_files(void) {
+	int child = fork();
+	if (!child) for (;;) pause();
+	int fd = syscall(SYS_pidfd_open, child, O_NONBLOCK), own = syscall(SYS_pidfd_open, getpid(), 0);
+	siginfo_t info;
+	FOR_EACH_QUESTION {
+		CHECK(!events(fd) && !syscall(SYS_pidfd_send_signal, own, 0, 0, 0));
+		if (count == 3) CHECK(!syscall(SYS_pidfd_send_signal, fd, SIGKILL, 0, 0) && ppoll(&(struct pollfd){fd, POLLIN}, 1, &long_wait, 0) == 1);
+		if (count == 3) CHECK(!waitid(P_PIDFD, fd, &info, WEXITED) && info.si_pid == child);
+	}
+}
+
 static void fast_open(void) {
 	int idle = socket(AF_INET6, SOCK_STREAM, 0), on = 1;
 	CHECK(!setsockopt(listener, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on) && !setsockopt(idle, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on));
 	FOR_EACH_QUESTION {}
-}
-
-static int events(int fd) {
-	struct pollfd asked = {fd, POLLIN};
-	poll(&asked, 1, 0);
-	return asked.revents;
 }
 
 static void fifos(void) {
@@ -404,5 +466,9 @@ int main(int argc, char **argv) {
 	KIND(large_memfd);
 	KIND(file_watches);
 	KIND(unread_file_event);
+	KIND(own_connections);
+	KIND(full_own_connection);
+	KIND(route_watcher);
+	KIND(process_files);
 	abort();
 }
