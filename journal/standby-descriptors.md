@@ -44,9 +44,28 @@ The kernel knows a watched file only as an inode. Its path comes from a handle, 
 
 To set the copy's watches in the rounds was the other way. They would hear the files arriving, and nothing in a queue says which events came after the last of those, so it gains nothing.
 
+## Connections to the task itself
+
+Nobody holds loopback's packets. CRIU's moves put up a firewall for the freeze, which costs milliseconds at each end.
+
+| Option | Verdict |
+|---|---|
+| The same firewall | It costs more than the rest of a standby's freeze. |
+| Flush the delayed acknowledgements with `TCP_QUICKACK` | It changes the source, and by reading, Linux sends none while data is unread. |
+| Restore unacknowledged data, and let TCP repeat it | Data that moved between the readings of the two ends would be lost. |
+| Require that each end has received all that the other has written, and make both as if that had been acknowledged | **Chosen.** What was written cannot change in the freeze, and neither copy has anything to say before the other exists. |
+
+The ends may be in two containers of a pod, so the check follows all their last rounds. A connection that is opening, closing, or too full to have taken all its data sends the move to CRIU, and only the freeze finds that.
+
+## Node's ring
+
+A ring's counters can only be raised, by requests, at about eight million a second. CRIU's moves do that in the freeze, and so stop at four million. A standby's ring is made in the rounds and follows its source, so the limit is 268 million.
+**A wrong guess** was that the mover could keep the ring and pass it in at the end. Linux refuses to send an io_uring over a socket.
+
 ## Declarations
 
 | Member | Why it is not compared |
 |---|---|
 | A connection's `fastopen_connect` | An accepted socket inherits it, as MinIO's do. Setting it before a restore's `connect` would leave a request behind that no other socket has. It shapes only a handshake. |
 | A second opening of the runtime's pipe, as for `/dev/stdout` | It is compared as the runtime's own descriptors are. |
+| `snd_una` of a connection over loopback | The other end's `rcv_nxt` is compared, and is checked against this end's `write_seq`. |

@@ -83,6 +83,12 @@ bugs:
       CRIU moves a task of several processes that has written to a private mapping of an open file. An `flock` or an OFD lock that is first taken on that file afterwards ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
     tests:
       - {package: tests/memory, name: TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove}
+  - name: move-forgets-a-timers-last-overruns
+    kind: wrong answer
+    text: >-
+      If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call gives 0. Read `si_overrun` instead.
+    tests:
+      - {package: internal/move/standby, name: TestATimerKeepsTheOverrunsOfItsLastSignal}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

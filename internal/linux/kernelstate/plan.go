@@ -64,6 +64,7 @@ func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
 	w.entry(Key{Class: Process}, p.process, leader)
 	p.writeThreads(w, threads)
+	p.listDescriptors(w) // An area may be known by its descriptor.
 	p.writeAreas(w, areas)
 	r.writeDescriptors(w, earlier)
 	w.earlier = nil // Watches are not met in order.

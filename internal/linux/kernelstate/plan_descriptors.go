@@ -44,7 +44,6 @@ func (p *plan) listDescriptors(w *walker) {
 
 // writeDescriptors leaves alone the connections that are unchanged, and has helpers read the others if there are many.
 func (r *Reader) writeDescriptors(w *walker, earlier Earlier) {
-	r.plan.listDescriptors(w)
 	files, first := w.out.files, len(w.out.entries)
 	w.out.entries = append(w.out.entries, make([]entry, len(files))...)
 	var connections []*File

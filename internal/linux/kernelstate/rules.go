@@ -144,6 +144,6 @@ func tables() []*table {
 		&pipeTable, &eventfdTable, &signalfdTable, &timerfdTable, &epollTable, &watchTable, &inotifyTable, &inotifyWatchTable,
 		&socketTable, &sockTable, &reuseportTable, &inetTable, &ipv6Table, &connectionTable, &tcpTable, &tcp6Table,
 		&connectedTable, &connected6Table, &endedTable, &ended6Table,
-		&udpTable, &udp6Table, &unixTable, &netlinkTable, &pidfdTable,
+		&udpTable, &udp6Table, &unixTable, &ringTable, &netlinkTable, &pidfdTable,
 	}
 }

@@ -1,6 +1,9 @@
 package kernelstate
 
-import "bytes"
+import (
+	"bytes"
+	"fmt"
+)
 
 var areaTable = table{
 	name: "vm_area_struct",
@@ -84,6 +87,9 @@ func mappedPath(s scope) link {
 		path := paths.resolve(w, own.bytes(o.raw))
 		if mode.in(o.raw)&backing != 0 && bytes.HasPrefix(path.name, []byte(unmounted)) {
 			path = paths.resolve(w, w.read(overlaid.address(o.address), int(own.Width/8)))
+		}
+		if path.nameless && string(path.name) == ringName { // It is known by its descriptor.
+			return fmt.Appendf(nil, "%s %d", ringName, w.originalOf(o.address))
 		}
 		return path.named(w)
 	}}

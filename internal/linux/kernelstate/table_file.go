@@ -172,6 +172,7 @@ func descriptorObject(s scope) link {
 	anonymous := map[string]*layout{
 		"[eventfd]": s.layout("eventfd_ctx"), "[eventpoll]": s.layout("eventpoll"),
 		"[timerfd]": s.layout("timerfd_ctx"), "[signalfd]": s.layout("signalfd_ctx"), "inotify": s.layout(inotifyTable.name),
+		ringName: s.layout(ringTable.name),
 	}
 	return link{children: func(w *walker, o object) {
 		address := private.in(o.raw)

@@ -9,6 +9,7 @@ var taskTable = table{
 		"rseq.usrptr": "rseq", "rseq.len": "rseq_len", "rseq.sig": "rseq_sig",
 	},
 	rules: []rule{
+		derived("registered_rings", "io_uring", "It is there once the thread has used a ring.", registeredRings),
 		leaders("mm signal sighand fs files cgroups exec_state group_leader", "The process's entry has them once."),
 		followed("cred real_cred", "cred", "They say who the thread is."),
 		followed("nsproxy", "nsproxy", "It has the thread's namespaces."),

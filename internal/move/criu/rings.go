@@ -5,15 +5,13 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"runtime/debug"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
-	"perch.example/perch/internal/move/part/precopy"
+	"perch.example/perch/internal/move/part/rings"
 	"perch.example/perch/mover"
 )
 
@@ -25,22 +23,14 @@ const (
 	ringName = "anon_inode:[io_uring]"
 	// mostRequests can be repeated by the target in about half a second.
 	mostRequests = 1 << 22
-	// mapWindow is DEFAULT_MAP_WINDOW, below which Linux chooses addresses.
-	mapWindow = 1<<47 - 4<<10
 )
 
 // A ring is an idle io_uring with one descriptor.
 type ring struct {
 	heldFD
-	Setup    ringSetup
+	Setup    rings.Setup
 	Requests uint32
-	Areas    []ringArea
-}
-
-type ringArea struct {
-	precopy.Span
-	Offset uint64
-	Data   []byte // which ends with the ring
+	Areas    []rings.Area
 }
 
 var errRing = mover.Obstacle{
@@ -81,7 +71,7 @@ func checkNoAddressLimit(pid int) error {
 		return err
 	}
 	limits, err := process.Limits()
-	if err == nil && limits.AddressSpace < mapWindow {
+	if err == nil && limits.AddressSpace < rings.MapWindow {
 		return mover.Obstacle{Reason: "an io_uring cannot be restored under a limit on the address space", Remedy: "lift that limit, or move it cold"}
 	}
 	return err
@@ -149,18 +139,18 @@ func readRing(s subject, stopped bool) (r ring, _ error) {
 	switch err := cmp.Or(s.view.err, unread, held.add(s.descriptor)); {
 	case err != nil:
 		return r, err
-	case !trace.Supported, state.Flags&^noRequestArray != 0, state.Registered, stopped && state.Submitted != state.Completed:
+	case !trace.Supported, !rings.IsPlain(state), stopped && state.Submitted != state.Completed:
 		return r, errRing
 	case state.Submitted > mostRequests:
 		return r, withRemedy(fmt.Errorf("an io_uring has served %d requests, which are too many to count again in a freeze", state.Submitted), "restart it, or move it cold")
 	}
-	r = ring{heldFD: held[0], Setup: ringSetup{Entries: state.Entries, Flags: state.Flags}, Requests: state.Submitted}
+	r = ring{heldFD: held[0], Setup: rings.Setup{Entries: state.Entries, Flags: state.Flags}, Requests: state.Submitted}
 	if err := r.readAreas(s.descriptor); err != nil || !stopped {
 		return r, err
 	} else if r.Areas == nil { // by which showAreas finds it
 		return r, errRing
 	}
-	err := r.Setup.complete()
+	err := r.Setup.Complete()
 	return r, err
 }
 
@@ -174,7 +164,7 @@ func (r *ring) readAreas(d descriptor) error {
 		if !isRingArea(line) {
 			continue
 		}
-		var a ringArea
+		var a rings.Area
 		var rights string
 		var inode uint64
 		if _, err := fmt.Sscanf(string(line), "%x-%x %s %x %s %d", &a.Start, &a.End, &rights, &a.Offset, new(string), &inode); err != nil {
@@ -185,29 +175,15 @@ func (r *ring) readAreas(d descriptor) error {
 			if name, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); name != ringName { // the number is another file's by now
 				return cmp.Or(err, error(unix.EBADF))
 			}
-			return withRingMemory(fd, a.Offset, a.Size(), func(memory []byte) error {
-				a.Data = readBacked(memory)
-				return nil
-			})
+			return a.Read(fd)
 		}); err != nil {
 			return err
-		} else if rights != "rw-s" || a.hasOtherRequests() {
+		} else if rights != "rw-s" || a.HasOtherRequests() {
 			return errRing
 		}
 		r.Areas = append(r.Areas, a)
 	}
 	return nil
-}
-
-// readBacked copies a mapping as far as it has pages. Linux lets one be longer than its ring, and answers a read of the rest
-// with SIGBUS.
-func readBacked(memory []byte) (data []byte) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }() // only that fault can panic here
-	for page := range slices.Chunk(memory, os.Getpagesize()) {
-		data = append(data, bytes.Clone(page)...)
-	}
-	return data
 }
 
 // HasLongRing reports whether a process, or one below it, has mapped more of an io_uring than there is.
@@ -223,16 +199,6 @@ func HasLongRing(root int) bool {
 			if at, _ := areaIn(line); backed(at.Start) && !backed(at.End-1) {
 				return true
 			}
-		}
-	}
-	return false
-}
-
-func (a ringArea) hasOtherRequests() bool {
-	const nothing, changeSet = 0, 29 // IORING_OP_NOP and IORING_OP_EPOLL_CTL
-	for at := 0; a.Offset == requestsAt && at < len(a.Data); at += requestSize {
-		if a.Data[at] != nothing && a.Data[at] != changeSet {
-			return true
 		}
 	}
 	return false

@@ -137,7 +137,7 @@ func (k *areaKind) send(s *Source) (err error) {
 	var end uint64
 	for i := range s.areas {
 		r := &s.areas[i]
-		if r.isKernels() || r.End <= end {
+		if r.isKernels() || r.isRings() || r.End <= end {
 			continue
 		}
 		a := r.area()

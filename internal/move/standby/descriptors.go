@@ -93,6 +93,7 @@ var fileTypes = []struct {
 	{"inotify", claimsFileWatcher, func() openFile { return new(fileWatcher) }},
 	{"netlink socket", claimsNetlink, func() openFile { return new(netlinkSocket) }},
 	{"pidfd", claimsProcessFile, func() openFile { return new(processFile) }},
+	{"io_uring", claimsRing, func() openFile { return new(ringFile) }},
 	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
 }
 

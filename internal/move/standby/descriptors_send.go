@@ -18,7 +18,9 @@ type sentDescriptor struct {
 	// isEarly says that the rounds make it, and isKept that the standby had it before this round.
 	isEarly, isKept bool
 	isConnection    bool
-	hasSameEvents   bool
+	// isRing says that its use does not call for a new copy, since ringKind follows that.
+	isRing        bool
+	hasSameEvents bool
 	// isTaken says that another process of the tree makes its file.
 	isTaken bool
 	// version is what the source's was just before it was read. isExact says that the copy has all of that.
@@ -158,7 +160,7 @@ func (k *descriptorSender) add(s *Source, f *kernelstate.File, version kernelsta
 		return nil
 	}
 	sent.isKept = sent.isEarly
-	if sent.isExact && sent.version == version {
+	if sent.isExact && sent.version == version || sent.isRing && sent.version.Settings == version.Settings {
 		return nil
 	}
 	r, err := k.recordOf(s, f)
@@ -207,6 +209,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 			return nil
 		}
 		_, sent.isConnection = file.(*connection)
+		_, sent.isRing = file.(*ringFile)
 		sent.isExact = !sent.isConnection || r.Socket.isQuiet()
 	}
 	if s.frozen && r.isPipe() {

@@ -3,12 +3,15 @@
 package standby
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"perch.example/perch/tests/known"
 )
 
 // copyEveryType is copyFiles for a volume that may have sockets and pipes.
@@ -46,6 +49,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "own-connections", user: nobody},
 		{kind: "route-watcher", user: nobody},
 		{kind: "process-files", user: nobody},
+		{kind: "ring", user: nobody},
 		{"full-own-connection", root, "has data on its way"},
 		{"unread-file-event", root, "yet to read of changes"},
 		{"waiting-unix-client", root, "a connection that waits"},
@@ -82,4 +86,15 @@ func TestAFrozenSourceHearsOfChangesUntilTheRelease(t *testing.T) {
 		}
 	}
 	k.mustMove()
+}
+
+func TestATimerKeepsTheOverrunsOfItsLastSignal(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "descriptors"), "taken-overruns")
+	k.expectKept()
+	k.moveContainer(c)
+	var symptom error
+	if got := k.ask(); got != "kept" {
+		symptom = errors.New(got)
+	}
+	known.Fails(t, "move-forgets-a-timers-last-overruns", symptom)
 }

@@ -82,6 +82,7 @@ func newKinds() []namedKind {
 		{"descriptors", new(fillKind)},
 		{"descriptors", ofTree{treeKind: together{}}}, // A watch must not see its file being filled.
 		{"descriptors", new(watchKind)},
+		{"io_uring", new(ringKind)},
 		{"locks of mapped files", new(mappedLockKind)},
 		{"protection keys", new(keyKind)},
 		{"limits", new(limitKind)}, // They follow descriptors, which may lie above a limit that was lowered.

@@ -76,6 +76,7 @@ type Source struct {
 	// stoppedAt is later than any reading that the frozen process has made.
 	stoppedAt Clocks
 
+	rings []sourceRing
 	// watchedPaths has "" for an inode that has been sought in vain. watchers are the inotify descriptors that rounds have met.
 	watchedPaths map[watchedInode]string
 	watchers     map[int]bool

@@ -84,6 +84,7 @@ type Standby struct {
 	handlers       *[64]signalAction
 	descriptors    *descriptorReceiver
 	watchers       []emptyWatcher
+	rings          map[int]*ringCopy
 	filesArrivedAt time.Time
 	// snapshot is the witness's last.
 	snapshot *kernelstate.Snapshot

@@ -61,7 +61,6 @@ type threadFixed struct {
 	SeccompFilters     uint64 `kernel:"seccomp.filter_count"`
 	ParentDeathSignal  uint64 `kernel:"pdeath_signal"`
 	MemoryPolicy       uint64 `kernel:"mempolicy|"`
-	Ring               uint64 `kernel:"io_uring|"`
 	CallDispatch       uint64 `kernel:"syscall_dispatch.selector|"`
 	ThreadKeyring      uint64 `kernel:"real_cred.thread_keyring|"`
 	ProcessKeyring     uint64 `kernel:"real_cred.process_keyring|"`

@@ -3,9 +3,11 @@
 #include "contained.c"
 #undef main
 #include <arpa/inet.h>
+#include <linux/io_uring.h>
 #include <linux/rtnetlink.h>
 #include <netinet/tcp.h>
 #include <stddef.h>
+#include <sys/epoll.h>
 #include <sys/inotify.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
@@ -102,6 +104,14 @@ static void posix_timers(void) {
 		while (sigtimedwait(&set, 0, &no_wait) > 0) {}
 		CHECK(!seconds_left(idle) && seconds_left(far) > 600 && seconds_left(silent) > 600 && seconds_left(of_process) > 600 && seconds_left(of_thread) > 600);
 	}
+}
+
+static void taken_overruns(void) {
+	sigset_t set;
+	int timer = new_timer(CLOCK_REALTIME, (struct sigevent){.sigev_signo = SIGRTMIN}, (struct itimerspec){});
+	sigemptyset(&set), sigaddset(&set, SIGRTMIN), sigprocmask(SIG_BLOCK, &set, 0);
+	CHECK(!syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &(struct itimerspec){{900}, {time(0) - 2000}}, 0) && sigwaitinfo(&set, 0) > 0);
+	FOR_EACH_QUESTION CHECK(syscall(SYS_timer_getoverrun, timer) == 2);
 }
 
 // Its timers come due at every moment of a freeze, and each must fire once.
@@ -343,6 +353,27 @@ static void process_files(void) {
 	}
 }
 
+// It changes an epoll set through a ring, as libuv does. The first count would take a freeze too long.
+static void ring(void) {
+	struct io_uring_params setup = {.flags = 1 << 16}; // That is IORING_SETUP_NO_SQARRAY.
+	int fd = syscall(SYS_io_uring_setup, 256, &setup), set = epoll_create1(0), ends[2];
+	if (fd < 0) FOR_EACH_QUESTION dprintf(client, "%ld unsupported\n", count);
+	char *queues = mmap(0, setup.cq_off.cqes + setup.cq_entries * sizeof(struct io_uring_cqe), RW, MAP_SHARED, fd, 0);
+	struct io_uring_sqe *requests = mmap(0, 256 * sizeof *requests, RW, MAP_SHARED, fd, IORING_OFF_SQES);
+	unsigned *tail = (void *)(queues + setup.sq_off.tail), *taken = (void *)(queues + setup.cq_off.head), done = 0;
+	struct io_uring_cqe *results = (void *)(queues + setup.cq_off.cqes);
+	for (; done < 200000; *taken = done) CHECK(syscall(SYS_io_uring_enter, fd, (*tail = done += 256, 256), 0, 0, 0, 0) == 256);
+	CHECK(!pipe(ends) && !epoll_ctl(set, EPOLL_CTL_ADD, ends[1], &(struct epoll_event){}));
+	for (struct epoll_event wanted = {EPOLLOUT}, got;; *taken = ++done) {
+		wanted.data.u32 = done;
+		requests[done % 256] = (struct io_uring_sqe){IORING_OP_EPOLL_CTL, .fd = set, .off = ends[1], .addr = (long)&wanted, .len = EPOLL_CTL_MOD, .user_data = done};
+		*tail = done + 1;
+		await_question();
+		CHECK(syscall(SYS_io_uring_enter, fd, 1, 1, IORING_ENTER_GETEVENTS, 0, 0) == 1 && results[done % 512].user_data == done && !results[done % 512].res);
+		CHECK(epoll_wait(set, &got, 1, 0) == 1 && got.data.u32 == done);
+	}
+}
+
 static void fast_open(void) {
 	int idle = socket(AF_INET6, SOCK_STREAM, 0), on = 1;
 	CHECK(!setsockopt(listener, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on) && !setsockopt(idle, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on));
@@ -470,5 +501,7 @@ int main(int argc, char **argv) {
 	KIND(full_own_connection);
 	KIND(route_watcher);
 	KIND(process_files);
+	KIND(ring);
+	KIND(taken_overruns);
 	abort();
 }
