@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"perch.example/perch/internal/move/part/rings"
 	"perch.example/perch/mover"
 )
 
@@ -146,8 +147,8 @@ func neededRingLayout(trees []Tree, _ bool) ([]string, error) {
 
 // ringLayout describes a ring like libuv's. A program keeps the addresses of its parts.
 func ringLayout() ([]string, error) {
-	setup := ringSetup{Entries: 256}
-	if setup.complete() != nil { // The kernel forbids rings, or lacks them.
+	setup := rings.Setup{Entries: 256}
+	if setup.Complete() != nil { // The kernel forbids rings, or lacks them.
 		return nil, nil
 	}
 	return []string{fmt.Sprint(setup.Submissions, setup.Completions)}, nil

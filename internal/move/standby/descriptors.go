@@ -3,7 +3,6 @@
 package standby
 
 import (
-	"encoding/gob"
 	"os"
 	"strings"
 
@@ -73,38 +72,6 @@ type preparedFile interface {
 // not reported again.
 type pollableFile interface{ hasSameEvents() bool }
 
-// fileTypes has every type that is carried. A descriptor that none claims is refused.
-var fileTypes = []struct {
-	name   string
-	claims func(*fileRecord) bool
-	empty  func() openFile
-}{
-	{"nameless file", claimsNameless, func() openFile { return new(namelessFile) }},
-	{"path", claimsPath, func() openFile { return new(pathFile) }},
-	{"pipe", claimsPipe, func() openFile { return new(pipeEnd) }},
-	{"FIFO", claimsNamedPipe, func() openFile { return new(namedPipe) }},
-	{"eventfd", claimsEventCounter, func() openFile { return new(eventCounter) }},
-	{"timerfd", claimsTimer, func() openFile { return new(timerFile) }},
-	{"epoll", claimsEpoll, func() openFile { return new(epollSet) }},
-	{"port", claimsPort, func() openFile { return new(tcpPort) }},
-	{"connection", claimsConnection, func() openFile { return new(connection) }},
-	{"UDP socket", claimsUDP, func() openFile { return new(udpSocket) }},
-	{"Unix socket", claimsUnix, func() openFile { return new(unixSocket) }},
-	{"inotify", claimsFileWatcher, func() openFile { return new(fileWatcher) }},
-	{"netlink socket", claimsNetlink, func() openFile { return new(netlinkSocket) }},
-	{"pidfd", claimsProcessFile, func() openFile { return new(processFile) }},
-	{"io_uring", claimsRing, func() openFile { return new(ringFile) }},
-	{"signalfd", claimsSignalFile, func() openFile { return new(signalFile) }},
-}
-
-func init() {
-	gob.RegisterName("standby given", new(givenStream))
-	gob.RegisterName("standby reopened", new(reopenedStream))
-	for _, t := range fileTypes {
-		gob.RegisterName("standby "+t.name, t.empty())
-	}
-}
-
 // A descriptor has a File, or else is a duplicate of an earlier one.
 type descriptor struct {
 	FD, Original int
@@ -170,21 +137,6 @@ type descriptorMessage struct {
 type renewal struct {
 	FD         int
 	Connection connection
-}
-
-func (s *Source) claim(r *fileRecord) openFile {
-	if s.isGiven(r) {
-		return new(givenStream)
-	}
-	if stream := s.reopenedStreamOf(r); stream != nil {
-		return stream
-	}
-	for _, t := range fileTypes {
-		if t.claims(r) {
-			return t.empty()
-		}
-	}
-	return nil
 }
 
 // fileAt leads to what a record lacks.

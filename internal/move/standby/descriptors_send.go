@@ -55,7 +55,7 @@ func (k *descriptorSender) hasFile(fd, original int) bool {
 func (k *descriptorSender) send(s *Source) error {
 	k.message = descriptorMessage{TableSize: s.process.TableSize, IsObserved: s.observation != nil}
 	if !k.hasSentSamples {
-		k.hasSentSamples, k.message.Samples = true, []openFile{new(givenStream), new(reopenedStream)}
+		k.hasSentSamples = true
 		for _, t := range fileTypes {
 			k.message.Samples = append(k.message.Samples, t.empty())
 		}

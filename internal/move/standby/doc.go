@@ -17,7 +17,12 @@
 //  5. [StandbyTree.Release] is the point of no return, and [SourceTree.Kill] ends the old copy. Until then [SourceTree.Close] and
 //     [StandbyTree.Discard] abort. So does the death of either mover: the source runs on, and the standbys are killed.
 //
-// The stream flows one way. Both ends must be the same release.
+// The stream flows one way. A target refuses a source whose kinds are not its own.
+//
+// To carry a new type of descriptor, write an openFile in a file of its own, as file_signalfd.go does, and give it a row in
+// filetypes.go. Any other state is a kind, as alarms.go has, with a row in kinds.go. The dry run and both ends go by those
+// lists, and `go test -run Manual -update` rewrites the manual's table. The witness refuses until package kernelstate has a
+// table for the kernel's structure, and names each member that still differs.
 //
 // State that no kind claims gives a [Refusal] at either end, in the rounds and again in the freeze. It means "use CRIU".
 // Nothing here looks inside the task's namespaces, so a caller must also make the checks of package criu.

@@ -47,20 +47,26 @@ type reopenedStream struct {
 	Given int
 }
 
-func (s *Source) reopenedStreamOf(r *fileRecord) *reopenedStream {
+// reopenedFrom returns the descriptor of the given pipe that a file writes to, or noFile.
+func (s *Source) reopenedFrom(r *fileRecord) int {
 	if r.Magic != unix.PIPEFS_MAGIC || r.Flags&(unix.O_ACCMODE|unix.O_PATH) != unix.O_WRONLY {
-		return nil
+		return noFile
 	}
 	name := fmt.Sprintf("pipe:[%d]", r.Pipe.Number)
 	for fd, stream := range s.options.Streams {
 		if stream == name && s.isGiven(&fileRecord{FD: uint64(fd)}) {
-			return &reopenedStream{fd}
+			return fd
 		}
 	}
-	return nil
+	return noFile
 }
 
-func (*reopenedStream) read(*Source, *fileRecord) error { return nil }
+func (s *Source) isReopened(r *fileRecord) bool { return s.reopenedFrom(r) != noFile }
+
+func (f *reopenedStream) read(s *Source, r *fileRecord) error {
+	f.Given = s.reopenedFrom(r)
+	return nil
+}
 
 func (f *reopenedStream) open(table *descriptorTable, d *descriptor) int {
 	return table.reopen(f.Given, d.Flags)

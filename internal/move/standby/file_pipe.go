@@ -39,7 +39,7 @@ func checkPipes(s *Source, records []fileRecord) error {
 			files[r.Inode] = map[uint64]bool{}
 		}
 		files[r.Inode][r.Address] = true
-		given[r.Address] = given[r.Address] || s.isGiven(r) || s.reopenedStreamOf(r) != nil
+		given[r.Address] = given[r.Address] || s.isGiven(r) || s.isReopened(r)
 	}
 	for i := range records {
 		if r := &records[i]; !given[r.Address] && uint64(len(files[r.Inode])) != r.Pipe.Files {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"perch.example/perch/internal/base/stamp"
 )
@@ -99,6 +100,31 @@ func newKinds() []namedKind {
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.
 		{"kernel state", ofTree{treeKind: new(relationKind)}},
 	}
+}
+
+// kindNames returns those of the kinds, in order, and then those of the types of file.
+func kindNames() (all []string) {
+	for _, k := range newKinds() {
+		all = append(all, k.name)
+	}
+	for _, t := range fileTypes {
+		all = append(all, t.name)
+	}
+	return all
+}
+
+// checkKinds refuses a source whose list is not this release's, since each kind reads just what the same kind has written.
+func checkKinds(theirs []string) error {
+	own := kindNames()
+	for _, name := range theirs {
+		if !slices.Contains(own, name) {
+			return &Refusal{"stream", fmt.Sprintf("this host does not know the kind %q", name)}
+		}
+	}
+	if !slices.Equal(theirs, own) {
+		return &Refusal{"stream", "the source lacks some of this host's kinds, or has them in another order"}
+	}
+	return nil
 }
 
 // A stage is kinds that all processes go through at once, and then some of the whole tree's.

@@ -25,6 +25,8 @@ const childBuffer = 32 << 10
 // A preface is what the target needs to start the standby.
 type preface struct {
 	Format int
+	// Kinds are the source's, as kindNames gives them.
+	Kinds []string
 	Identity
 	VDSO sourceVDSO
 }

@@ -118,7 +118,7 @@ func (tree *SourceTree) begin() error {
 	if err := tree.root.open(); err != nil {
 		return err
 	}
-	p := preface{Format: format, Identity: Identity{Program: tree.root.program, PID: first.id(), ReadAt: time.Now()}, VDSO: tree.root.vdso}
+	p := preface{Format: format, Kinds: kindNames(), Identity: Identity{Program: tree.root.program, PID: first.id(), ReadAt: time.Now()}, VDSO: tree.root.vdso}
 	tree.lineage.clockCode = p.VDSO.Tasks.code()
 	var err error
 	if p.Clocks, err = readClocks(first.pid); err != nil {

@@ -79,6 +79,9 @@ func (tree *StandbyTree) build() error {
 	if p.Format != format {
 		return &Refusal{"stream", fmt.Sprintf("it has format %d, and this host reads %d", p.Format, format)}
 	}
+	if err := checkKinds(p.Kinds); err != nil {
+		return err
+	}
 	tree.add(tree.root, p.PID)
 	if err := tree.root.launch(p); err != nil {
 		return inKind("program", err)
