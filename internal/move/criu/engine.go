@@ -78,9 +78,9 @@ func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
 	if err := p.checkMayUseStandbys(trees); err != nil {
 		return nil, err
 	}
-	loops := new(standby.Loops) // The containers of a pod may be connected to one another.
+	company := new(standby.Company) // The containers of a pod may be connected to one another.
 	for _, tree := range trees {
-		d, err := planDeparture(p.workload.(standbyHost), tree, loops)
+		d, err := planDeparture(p.workload.(standbyHost), tree, company)
 		if err != nil {
 			all.close()
 			return nil, err

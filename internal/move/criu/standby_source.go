@@ -50,7 +50,7 @@ type standbyDeparture struct {
 
 type departures []*standbyDeparture
 
-func planDeparture(host standbyHost, tree Tree, loops *standby.Loops) (*standbyDeparture, error) {
+func planDeparture(host standbyHost, tree Tree, company *standby.Company) (*standbyDeparture, error) {
 	engine, err := standbyEngine()
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func planDeparture(host standbyHost, tree Tree, loops *standby.Loops) (*standbyD
 		return nil, err
 	}
 	d := &standbyDeparture{workload: workload}
-	d.options = standby.SourceOptions{Streams: workload.streams(), Loops: loops, BeforeRepair: workload.hold, Alone: true}
+	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold, Alone: true}
 	_, d.options.Contained = host.(*Container)
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
@@ -172,7 +172,7 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	if err := cmp.Or(shared.Wait(), mover.Fallback(refusal)); err != nil {
 		return err
 	}
-	if err := p.departures[0].options.Loops.Check(); err != nil {
+	if err := p.departures[0].options.Company.Check(); err != nil {
 		return mover.Fallback(err)
 	}
 	if p.departures.haveFileEvents() { // The files that were sent may have that change, and the copy would never hear of it.

@@ -71,6 +71,9 @@ func (f *namelessFile) read(s *Source, r *fileRecord) error {
 	if err := errors.Join(err, unix.Stat(link, &status)); err != nil {
 		return err
 	}
+	if !s.tree.company().addNameless(r.Inode, s.tree) {
+		return refuse("two of the task's containers have %s", name)
+	}
 	f.Inode, f.Opening.Path = r.Inode, strings.TrimSuffix(name, deletedMark)
 	f.IsMemfd = r.Magic == unix.TMPFS_MAGIC && strings.HasPrefix(name, memfdPrefix)
 	if strings.HasPrefix(filepath.Base(name), "#") {

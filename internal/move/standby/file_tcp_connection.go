@@ -82,7 +82,7 @@ func (c *connection) read(s *Source, r *fileRecord) error {
 		return err
 	}
 	wasPlain := r.Socket.isPlain()
-	s.tree.loops().settle(&r.Socket)
+	r.Socket.settleLoop(s.tree.company())
 	err := c.readState(s, r)
 	c.isPlain = wasPlain
 	return err

@@ -147,6 +147,8 @@ func (u *unixSocket) readQueue(s *Source, r *fileRecord) error {
 		switch {
 		case m.HasCredentials:
 			return refuse("descriptor %d has an unread message with its sender's credentials", r.FD)
+		case u.isConnection() && m.Sender != u.Peer:
+			return refuse("descriptor %d has an unread datagram from before it was connected", r.FD)
 		case isOwn:
 			u.Unread[i].From = m.Sender
 		case m.SenderHasName && !u.isConnection():

@@ -34,6 +34,9 @@ func (s *Source) peekAt(r *fileRecord, size int) ([]byte, error) {
 	if int32(r.Socket.PeekOffset) >= 0 {
 		return nil, refuse("descriptor %d has unread data, and a peek would move its SO_PEEK_OFF", r.FD)
 	}
+	if r.Socket.Error != 0 && r.Socket.Type != unix.SOCK_STREAM {
+		return nil, refuse("descriptor %d has an unread datagram, and a peek would take the error before that", r.FD)
+	}
 	data := make([]byte, size)
 	return data, borrow(s.pidfd, r.fd(), func(own int) error {
 		n, _, err := unix.Recvfrom(own, data, unix.MSG_PEEK|unix.MSG_DONTWAIT)

@@ -16,14 +16,14 @@ var errProcessor = errors.New("this host cannot use standbys: they need x86-64")
 // These are described where they are implemented.
 type (
 	Engine        struct{}
-	Loops         struct{}
+	Company       struct{}
 	SourceTree    struct{}
 	StandbyTree   struct{}
 	Identity      struct{ Program string }
 	SourceOptions struct {
 		Streams          [3]string
 		Contained, Alone bool
-		Loops            *Loops
+		Company          *Company
 		BeforeRepair     func() error
 	}
 	TargetOptions struct {
@@ -48,7 +48,7 @@ func (*SourceTree) Thaw()                                   {}
 func (*SourceTree) Freeze() error                           { return errProcessor }
 func (*SourceTree) Close()                                  {}
 
-func (*Loops) Check() error { return errProcessor }
+func (*Company) Check() error { return errProcessor }
 
 func (*StandbyTree) Subscribes() bool  { return false }
 func (*StandbyTree) PIDs() map[int]int { return nil }

@@ -40,8 +40,8 @@ type SourceOptions struct {
 	Contained bool
 	// Alone refuses a process that has a child.
 	Alone bool
-	// Loops, unless it is nil, is shared with the other trees of the same network namespace, and the caller must check it.
-	Loops *Loops
+	// Company, unless it is nil, is shared with the task's other trees, and the caller must check it.
+	Company *Company
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.

@@ -42,7 +42,7 @@ type SourceTree struct {
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks      chan struct{}
 	fileEvents fileEvents
-	ownLoops   Loops
+	ownCompany Company
 
 	// The rest is this round's. unborn are the processes that the target lacks.
 	frozen          bool
@@ -350,7 +350,7 @@ func (tree *SourceTree) lastRound() (err error) {
 	if _, err := tree.round(tree.stopped); err != nil {
 		return err
 	}
-	return tree.ownLoops.Check()
+	return tree.ownCompany.Check()
 }
 
 // Kill ends the frozen processes, which run no further instruction. Close must follow.
