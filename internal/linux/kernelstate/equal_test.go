@@ -43,8 +43,19 @@ func TestProcessesStartedAlikeAreEqual(t *testing.T) {
 	// Each connection began at a random number, and nothing else may differ.
 	found := Compare(a, b, Frozen)
 	others := slices.DeleteFunc(slices.Clone(found), isSequenceNumber)
-	if len(others) > 0 || len(found) != 4*4 {
-		t.Error("want four sequence numbers for each of four sockets, and got:", listing(found))
+	if len(others) > 0 || len(found) != 3*4 {
+		t.Error("want three sequence numbers for each of four sockets over loopback, and got:", listing(found))
+	}
+}
+
+func TestWhatAnotherHostHasAcknowledgedIsCompared(t *testing.T) {
+	s := startPython(t, t.TempDir())
+	s.run(`os.system("ip address add 192.0.2.1/32 dev lo && ip address add 192.0.2.2/32 dev lo && ip link set lo up")`)
+	s.run(`l = create_server(("192.0.2.1", 80)); s = create_connection(("192.0.2.1", 80), source_address=("192.0.2.2", 0)); a, _ = l.accept()`)
+	before := s.snapshot()
+	s.run(`s.send(b"x"); a.recv(1); a.send(b"y"); s.recv(1)`)
+	if found := Compare(before, s.snapshot(), Frozen); !slices.ContainsFunc(found, func(d Difference) bool { return endsWithAny(d, "snd_una") }) {
+		t.Error("only these differ:", listing(found))
 	}
 }
 
