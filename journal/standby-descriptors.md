@@ -28,6 +28,8 @@ The file then gets its owner, mode and times, and is renamed, linked or removed 
 
 A port that the kernel chose is given up by a disconnect, and one that a bind chose is not. So the copy binds to port 0 with `IP_LOCAL_PORT_RANGE` narrowed to the source's port. The witness passes over that bit, so only the row `udp-sockets` would show it.
 
+BIND sets `IPV6_MTU`, which `getsockopt` does not show. The witness refused its first move, and let its second pass: **CRIU had dropped the option in between.** Both engines now carry it.
+
 ## Files without names
 
 A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.

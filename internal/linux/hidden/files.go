@@ -272,6 +272,14 @@ func (f File) MulticastInterface() (int, error) {
 	return int(index), f.err
 }
 
+var fragmentSize = memberOf("inet_sock", "pinet6.frag_size")
+
+// ChosenMTU returns what a socket was given as IPV6_MTU, or zero. getsockopt shows only its path's.
+func (f File) ChosenMTU() (int, error) {
+	size := f.read(f.inet(), fragmentSize)
+	return int(size), f.err
+}
+
 // Unreported returns a socket's SO_ERROR, and leaves that there.
 func (f File) Unreported() (unix.Errno, error) {
 	errno := f.read(f.private(), socketError)

@@ -57,6 +57,7 @@ var descriptorTraits = []trait{
 	interfaceOption("unicast interface", unix.IPPROTO_IPV6, unix.IPV6_UNICAST_IF, networkOrder),
 	chosenInterface("IPv4 multicast interface", readMulticastIndex, setMulticastIndex),
 	interfaceOption("IPv4 unicast interface", unix.IPPROTO_IP, unix.IP_UNICAST_IF, networkOrder),
+	newTrait("IPV6_MTU", readChosenMTU, setChosenMTU),
 	newTrait("port's filter", readSteering, setSteering),
 	newTrait("unreported ICMP error", readICMPError, drawICMPError),
 }
@@ -118,4 +119,18 @@ func readNextWatch(s subject) (int, error) {
 func setNextWatch(s subject, next int) error {
 	const setNext = 0x40044900 // INOTIFY_IOC_SETNEXTWD
 	return s.borrow(func(fd int) error { return os.NewSyscallError("ioctl", unix.IoctlSetInt(fd, setNext, next)) })
+}
+
+// readChosenMTU leaves it out for a target that may be of 0.6, which would refuse every BIND.
+func readChosenMTU(s subject) (int, error) {
+	if !s.isSocket() || s.view.tree.oldTarget {
+		return 0, nil
+	}
+	return s.file().ChosenMTU()
+}
+
+func setChosenMTU(s subject, mtu int) error {
+	return s.borrow(func(fd int) error {
+		return os.NewSyscallError("setsockopt", unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MTU, mtu))
+	})
 }

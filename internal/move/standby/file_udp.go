@@ -72,6 +72,13 @@ func (u *udpSocket) read(s *Source, r *fileRecord) error {
 	if err != nil {
 		return err
 	}
+	mtu, err := s.fileAt(r).ChosenMTU()
+	if err != nil {
+		return err
+	}
+	if mtu != 0 {
+		u.Options = append(u.Options, intOption(unix.SOL_IPV6, unix.IPV6_MTU, uint64(mtu)))
+	}
 	all, err := s.fileAt(r).Datagrams()
 	if err != nil {
 		return err

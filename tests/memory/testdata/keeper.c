@@ -360,6 +360,16 @@ static int familys_late_flock(void) {
 	return flock(other, LOCK_SH | LOCK_NB);
 }
 
+static int chosen_mtu(void) {
+	static char much[2000];
+	int fd = socket(AF_INET6, SOCK_DGRAM, 0);
+	struct sockaddr_in6 to = {AF_INET6, htons(9), 0, IN6ADDR_LOOPBACK_INIT};
+	if (setsockopt(fd, SOL_IPV6, IPV6_MTU, &(int){1280}, sizeof(int))) abort();
+	await_move();
+	if (setsockopt(fd, SOL_IPV6, IPV6_DONTFRAG, &(int){1}, sizeof(int))) abort();
+	return sendto(fd, much, sizeof much, 0, (void *)&to, sizeof to) < 0 && errno == EMSGSIZE;
+}
+
 static int robust_mutex(void) {
 	int fd = open("/run/mutex", O_RDWR | O_CREAT, 0600); // Both copies share it.
 	if (ftruncate(fd, 4096)) abort();
@@ -1138,6 +1148,7 @@ int main(int count, char **words) {
 	HABIT(range_outlasts_close);
 	HABIT(private_flock);
 	HABIT(late_flock);
+	HABIT(chosen_mtu);
 	HABIT(familys_late_flock);
 	HABIT(robust_mutex);
 	HABIT(failed_children);

@@ -275,6 +275,7 @@ static void udp_sockets(void) {
 	CHECK(!setsockopt(server, SOL_IPV6, IPV6_RECVHOPLIMIT, &on, sizeof on) && !setsockopt(server, SOL_IP, IP_PKTINFO, &on, sizeof on));
 	CHECK(!setsockopt(server, SOL_SOCKET, SO_BROADCAST, &on, sizeof on) && !setsockopt(caller, SOL_SOCKET, SO_RCVBUF, &room, sizeof room));
 	CHECK(!setsockopt(caller, SOL_IPV6, IPV6_UNICAST_HOPS, &hops, sizeof hops) && !setsockopt(four, SOL_IP, IP_RECVERR, &on, sizeof on));
+	CHECK(!setsockopt(server, SOL_IPV6, IPV6_MTU, &(int){1280}, sizeof(int)));
 	CHECK(!bind(server, (void *)&any, sizeof any) && !connect(caller, (void *)&own, sizeof own));
 	memset(much, 7, sizeof much);
 	for (int port = port_of(caller);;) {
