@@ -30,6 +30,10 @@ A port that the kernel chose is given up by a disconnect, and one that a bind ch
 
 BIND sets `IPV6_MTU`, which `getsockopt` does not show. The witness refused its first move, and let its second pass: **CRIU had dropped the option in between.** Both engines now carry it.
 
+## FIFOs
+
+An independent test found that the first version **lost the unread data of a FIFO of which the task had only the writing end,** as between two readers. The engine and the witness had both been written for plain pipes, where only a reading end's data counts. Both now look at a pipe that has no reader.
+
 ## Files without names
 
 A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.

@@ -6,7 +6,7 @@ var pipeTable = table{
 	name: "pipe_inode_info",
 	rules: []rule{
 		derived("identity", "", "It shows which descriptors are the ends of one pipe.", ownIdentity),
-		derived("unread", "head tail head_tail", "The amount is compared, with the packets' bounds, where the process has the reading end.", unread),
+		derived("unread", "head tail head_tail", "The amount is compared, with the packets' bounds, unless only another descriptor reads it.", unread),
 		carried("bufs", "It has the unread data."),
 		presence("readers writers", "An end of file or a SIGPIPE depends only on whether there are any."),
 		ignored("files r_counter w_counter", "They count the opens of the pipe, by processes that do not move too."),
@@ -20,9 +20,10 @@ func unread(s scope) link {
 	const readable, packet = 1, 0x08
 	buffer := s.of("pipe_buffer")
 	head, tail, slots, buffers := s.member("head"), s.member("tail"), s.member("ring_size"), s.member("bufs")
+	readers := s.member("readers")
 	length, flags, size, mode := buffer.member("len"), buffer.member("flags"), uint64(buffer.size()), s.of("file").member("f_mode")
 	return link{stream: liveStream, text: func(w *walker, o object) []byte {
-		if w.value(w.descriptor.Address, mode)&readable == 0 {
+		if w.value(w.descriptor.Address, mode)&readable == 0 && readers.in(o.raw) != 0 {
 			return nil
 		}
 		var bounds []byte

@@ -41,6 +41,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "unix-datagrams", user: nobody},
 		{kind: "udp-sockets", user: root},
 		{kind: "fast-open", user: nobody},
+		{kind: "fifo-between-readers", user: nobody},
 		{kind: "fifos", user: nobody},
 		{kind: "reopened-streams", user: root},
 		{kind: "nameless-files", user: nobody},

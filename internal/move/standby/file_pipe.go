@@ -9,9 +9,10 @@ import (
 )
 
 type pipeRecord struct {
-	Files  uint64 `kernel:"private_data>pipe_inode_info:files"`
-	Number uint64 `kernel:"f_inode.i_ino"`
-	Slots  uint64 `kernel:"private_data>pipe_inode_info:max_usage"`
+	Files   uint64 `kernel:"private_data>pipe_inode_info:files"`
+	Number  uint64 `kernel:"f_inode.i_ino"`
+	Readers uint64 `kernel:"private_data>pipe_inode_info:readers"`
+	Slots   uint64 `kernel:"private_data>pipe_inode_info:max_usage"`
 }
 
 // A pipeEnd is an end of a pipe that has no end in another process.
@@ -19,7 +20,7 @@ type pipeEnd struct {
 	// Pipe tells the source's pipes apart.
 	Pipe uint64
 	Size int
-	// Data is what waits, if this end reads.
+	// Data is what waits, if this end reads or none does.
 	Data []byte
 
 	// reads is known only at the source.
@@ -51,11 +52,27 @@ func checkPipes(s *Source, records []fileRecord) error {
 
 func (p *pipeEnd) read(s *Source, r *fileRecord) error {
 	p.Pipe, p.Size = r.Inode, int(r.Pipe.Slots)*pageSize
-	if r.Flags&unix.O_WRONLY != 0 {
-		return nil
+	p.reads = r.Flags&unix.O_WRONLY == 0
+	switch {
+	case p.reads:
+		return borrow(s.pidfd, r.fd(), p.peek)
+	case r.Pipe.Readers == 0:
+		return borrow(s.pidfd, r.fd(), p.peekAsNextReader)
 	}
-	p.reads = true
-	return borrow(s.pidfd, r.fd(), p.peek)
+	return nil
+}
+
+// peekAsNextReader is for a pipe that is between two readers.
+func (p *pipeEnd) peekAsNextReader(writer int) error {
+	if size, err := unix.IoctlGetInt(writer, unix.TIOCINQ); err != nil || size == 0 {
+		return os.NewSyscallError("ioctl", err)
+	}
+	reader, err := unix.Open(ownLink(writer), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer closeDescriptor(reader)
+	return p.peek(reader)
 }
 
 // hasSameEvents is false of an end that writes, since the copy's data may be packed more closely than the source's.
@@ -136,13 +153,13 @@ func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
 	if err := borrow(t.pidfd, d.FD, p.resize); err != nil || len(p.Data) == 0 {
 		return err
 	}
-	own, err := unix.Open(procPath(t.pid, "fd/%d", d.FD), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	own, err := unix.Open(procPath(t.pid, "fd/%d", d.FD), unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)
 	}
 	defer closeDescriptor(own)
 	waiting, err := unix.IoctlGetInt(own, unix.TIOCINQ)
-	if err != nil || waiting == len(p.Data) { // Another end that reads has brought the same data.
+	if err != nil || waiting == len(p.Data) { // Another end has brought the same data.
 		return os.NewSyscallError("ioctl", err)
 	}
 	if waiting != 0 {

@@ -393,6 +393,15 @@ static void fifos(void) {
 	}
 }
 
+static void fifo_between_readers(void) {
+	CHECK(!mkfifo("/mnt/queue", 0600));
+	for (int reader = open("/mnt/queue", O_RDONLY | O_NONBLOCK), writer = open("/mnt/queue", O_WRONLY);;) {
+		put(writer, "job"), close(reader);
+		await_question();
+		CHECK(gives(reader = open("/mnt/queue", O_RDONLY | O_NONBLOCK), "job"));
+	}
+}
+
 static void reopened_streams(void) {
 	int output = open("/dev/stdout", O_WRONLY | O_APPEND | O_CREAT, 0600), errors = open("/dev/stderr", O_WRONLY | O_APPEND);
 	struct stat one, other;
@@ -504,5 +513,6 @@ int main(int argc, char **argv) {
 	KIND(process_files);
 	KIND(ring);
 	KIND(taken_overruns);
+	KIND(fifo_between_readers);
 	abort();
 }
