@@ -20,7 +20,8 @@ This entry has the kinds that are now carried. [pinned-pages.md](pinned-pages.md
 | A child that had failed with 128 was collected as a success. | CRIU's zombie exits with seven bits of its code. | The restore is held at a gate while a tracer catches that process, and changes its call. All zombies are then read back. |
 | A parent lost the news that its child had been continued. | The move takes back the news of its own `SIGCONT`, and Linux keeps only one flag. | The brake notes the flag first. |
 | The reader of a named pipe saw a hang-up before any writer had come. | CRIU opens the pipe for writing as it restores it. | Such a reader is opened afresh. |
+| Bytes were lost from a named pipe that had a writer and no reader. An independent test found it. | CRIU copies them only through a reading end. | The mover opens one, and copies them with `tee`. |
 | A watch on a symbolic link became one on its target. | In an overlay CRIU goes by the path, and follows it. | It is refused. |
 | After a standby had fallen back, Podman's volume stayed on the target, and every later try was refused. | The sweep ran while the mover still had the volume's files open, and took it for another user. It showed in two of three moves of MinIO. | The sweep waits for the mover's Discard. |
 
-A source of 0.6 sends none of the first three facts, so its moves keep those bugs.
+A source of 0.6 sends none of the first four facts, so its moves keep those bugs.

@@ -93,3 +93,7 @@ func TestAContainerKeepsItsTerminalAndItsZombies(t *testing.T) {
 		s.other(to).awaitEmpty()
 	}
 }
+
+func TestCRIUCarriesTheBytesOfANamedPipeThatHasNoReader(t *testing.T) {
+	newHolder(t, client.CRIU, []string{"between_readers"}).moveHolder(client.CRIU)
+}

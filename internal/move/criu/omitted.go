@@ -42,6 +42,7 @@ type omitted struct {
 	Keyrings    []loginKeyring `json:"keyrings,omitempty"`
 	Endings     []ending       `json:"endings,omitempty"`
 	Readers     []holders      `json:"readers,omitempty"`
+	LeftBytes   []leftBytes    `json:"left_bytes,omitempty"`
 	// Continued are the processes whose parents have yet to hear that they were.
 	Continued []int `json:"continued,omitempty"`
 
@@ -50,7 +51,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [18]error
+	var errs [19]error
 	gap, err := beginWatchGap(tree)
 	if err != nil {
 		return err
@@ -75,6 +76,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Keyrings, errs[15] = readLoginKeyrings(tree, view)
 	o.Endings, errs[16] = readEndings(tree.Root)
 	o.Readers, errs[17] = readWaitingReaders(tree)
+	o.LeftBytes, errs[18] = readLeftBytes(tree)
 	o.Stops, o.Continued = tree.brake.stops(), tree.brake.continued(tree)
 	return errors.Join(errs[:]...)
 }
@@ -171,6 +173,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	}
 	if err := reopenWaitingReaders(tree, ids, o.Readers); err != nil {
 		return fmt.Errorf("restore the reader of a named pipe that has had no writer: %w", err)
+	}
+	if err := refillLeftBytes(ids, o.LeftBytes); err != nil {
+		return fmt.Errorf("restore the bytes of a named pipe that has no reader: %w", err)
 	}
 	if err := remakeUnnamed(tree, ids, o.Unnamed); err != nil {
 		return fmt.Errorf("restore a file that was made with O_TMPFILE: %w", err)

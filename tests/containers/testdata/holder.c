@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -58,11 +59,23 @@ static int watched_link(int first) {
 	return !lchown("/link", 0, 0) && read(watch, events, sizeof events) > 0;
 }
 
+// Bytes wait in a named pipe that has two writers and no reader. They would not fit into one of the usual size.
+static int between_readers(int first) {
+	static char sent[100000] = {[99999] = '!'}, got[2 * sizeof sent];
+	static int writer;
+	CHECK(!first || !mkfifo("/queue", 0600));
+	int reader = open("/queue", O_RDONLY | O_NONBLOCK);
+	if (first) CHECK(open("/queue", O_WRONLY) > 0 && fcntl(writer = open("/queue", O_WRONLY | O_NONBLOCK), F_SETPIPE_SZ, 1 << 17) > 0);
+	int kept = first || (read(reader, got, sizeof got) == sizeof sent && !memcmp(sent, got, sizeof sent));
+	return write(writer, sent, sizeof sent) == sizeof sent && !close(reader) && kept;
+}
+
 static int look(const char *name, int first) {
 #define KIND(kind) \
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
 	KIND(watched_link);
+	KIND(between_readers);
 	return 0;
 }
 
