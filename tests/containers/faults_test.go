@@ -89,7 +89,7 @@ func TestATargetThatLosesPowerNeverStartsItsEmptyCopy(t *testing.T) {
 }
 
 func TestASourceThatLosesPowerKeepsTheOnlyCopy(t *testing.T) {
-	s := newPodmanSite(t)
+	s := newPodmanSite(t, withCRIU)
 	id := s.a.podmanRun()
 	s.dial(id, 7).tally()
 	dumped, release := s.a.holdCRIU(dumpedNotice)
@@ -109,7 +109,7 @@ func TestASourceThatLosesPowerKeepsTheOnlyCopy(t *testing.T) {
 }
 
 func TestAContainerOutlivesWhateverDiesAtItsTarget(t *testing.T) {
-	s := newContainerdSite(t)
+	s := newContainerdSite(t, withCRIU)
 	id := s.a.attach()
 	s.a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
@@ -126,7 +126,7 @@ func TestAContainerOutlivesWhateverDiesAtItsTarget(t *testing.T) {
 }
 
 func TestTheSourceIsClearedOnceItsContainerdIsBack(t *testing.T) {
-	s := newContainerdSite(t)
+	s := newContainerdSite(t, withCRIU)
 	a, id := s.a, s.a.attach()
 	a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
@@ -179,7 +179,7 @@ func TestNothingOfAnothersIsTakenOrLeftBehind(t *testing.T) {
 
 // A containerd that starts removes any task that lists no process.
 func TestAStandInLastsThroughARestartOfContainerd(t *testing.T) {
-	s := newContainerdSite(t)
+	s := newContainerdSite(t, withCRIU)
 	id := s.a.attach()
 	s.a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
@@ -196,7 +196,7 @@ func TestAStandInLastsThroughARestartOfContainerd(t *testing.T) {
 
 // runc has the container's root mounted in its state while CRIU runs, and deleting that state would empty it.
 func TestARuncThatIsKilledInARestoreCostsNoFile(t *testing.T) {
-	s, id := runtimes["runc"](t)
+	s, id := runtimes["runc"](t, withCRIU)
 	sh := s.dial(id, 7)
 	sh.tally()
 	s.b.onNotice("pre-restore", `pid=$PPID; while read _ name _ parent _ </proc/$pid/stat; [ $name = '(criu)' ]; do pid=$parent; done

@@ -132,7 +132,7 @@ func (v *traveller) try(what string) error {
 		v.Fatalf("%s: the task is %s: %v", what, task.State, err)
 	} else if task.Host != v.at.name {
 		v.at = v.other(v.at)
-		if last := v.lastChanges(v.id, 1)[0]; v.oneProcess && last.Engine != client.Standby {
+		if last := v.lastChanges(v.id, 1)[0]; v.byStandby && last.Engine != client.Standby {
 			v.Fatalf("%s: no standby has carried it: %s", what, last.NotStandby)
 		}
 	}
@@ -186,7 +186,7 @@ func TestAProgramOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
 }
 
 func TestARuncContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
-	killAtEveryStep(t, runtimes["runc"], live)
+	killAtEveryStep(t, runtimes["runc"], live, withCRIU)
 }
 
 func TestARuncContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
@@ -194,7 +194,7 @@ func TestARuncContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
 }
 
 func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
-	killAtEveryStep(t, runtimes["containerd"], live)
+	killAtEveryStep(t, runtimes["containerd"], live, withCRIU)
 }
 
 func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
@@ -202,7 +202,7 @@ func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T
 }
 
 func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
-	killAtEveryStep(t, runtimes["podman"], live)
+	killAtEveryStep(t, runtimes["podman"], live, withCRIU)
 }
 
 func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {

@@ -64,7 +64,7 @@ func TestSeveralMovesOutliveTheirMovers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerdSite(t)
+			s := newContainerdSite(t, withCRIU)
 			shells := map[addr.ID]*shell{}
 			for i := range 3 {
 				name := fmt.Sprint("web", i)

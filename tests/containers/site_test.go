@@ -59,6 +59,7 @@ type site struct {
 	image      string // in a registry of the test's own
 	cold       bool   // for the moves that follow
 	oneProcess bool   // is all that the container "web" has
+	byStandby  bool   // every move must be made so
 	store      *client.Client
 	outsider   *os.File // the network namespace of a task on the third host
 }

@@ -14,8 +14,19 @@ import (
 
 // withStandbys has a machine move tasks by standbys, and start containers that those can carry.
 func withStandbys(m *machine) {
-	m.agent = append([]string{"env", criu.EngineVariable + "=standby"}, m.agent...)
+	withStandbysOfTrees(m)
 	m.oneProcess = true
+}
+
+// withStandbysOfTrees is withStandbys for the usual containers, which have several processes.
+func withStandbysOfTrees(m *machine) {
+	m.agent = append([]string{"env", criu.EngineVariable + "=standby"}, m.agent...)
+	m.byStandby = true
+}
+
+// withCRIU has a machine move every task by CRIU.
+func withCRIU(m *machine) {
+	m.agent = append([]string{"env", criu.EngineVariable + "=criu"}, m.agent...)
 }
 
 // command returns that of the container "web". With one process, that is the shell of its first connection.
@@ -89,6 +100,10 @@ func TestTheEnginesTakeTurnsWithOneContainer(t *testing.T) {
 	s.b.run("ctr", "task", "resume", "web")
 
 	sh.do("sleep 3600 </dev/null >/dev/null 2>&1 & :", "")
+	s.moveBy(client.Standby, id, s.a)
+	s.moveBy(client.Standby, id, s.b)
+
+	sh.do("sleep 3600 </dev/ptmx >/dev/null 2>&1 & :", "")
 	forecast := must(s.store.CheckDrain(s.Context(), client.DrainRequest{Hosts: []string{s.b.name}})).Tasks[0]
 	s.equal("the dry run's engine", string(forecast.Engine), string(client.CRIU))
 	s.equal("why CRIU has carried it", s.moveBy(client.CRIU, id, s.a), forecast.NotStandby)
@@ -134,7 +149,7 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 }
 
 func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {
-	killAtEveryStep(t, runtimes["containerd"], live, withStandbys)
+	killAtEveryStep(t, runtimes["containerd"], live, withStandbysOfTrees)
 }
 
 func TestARuncContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {

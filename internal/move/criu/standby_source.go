@@ -60,8 +60,9 @@ func planDeparture(host standbyHost, tree Tree, company *standby.Company) (*stan
 		return nil, err
 	}
 	d := &standbyDeparture{workload: workload}
-	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold, Alone: true}
+	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold}
 	_, d.options.Contained = host.(*Container)
+	d.options.Alone = !d.options.Contained
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
 		return nil, err
