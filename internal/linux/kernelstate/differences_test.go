@@ -86,7 +86,7 @@ var processChanges = []change{
 	{"mlock", anArea, `call(149, a, 16384)`, ".vm_flags"},
 	{"mbind", anArea, `call(237, a, 16384, 1, struct.pack("Q", 1), 64, 0)`, ".vm_policy"},
 	{"a mapping's offset", aFile + `; call(9, 0x10000000, 4096, 1, 0x12, f, 0)`, `call(9, 0x10000000, 4096, 1, 0x12, f, 4096)`, ".offset"},
-	{"shared memory", "", `m = mmap.mmap(-1, 4096)`, ".vm_file.path"},
+	{"other shared memory", `a = call(9, 0, 4096, 3, 0x21, -1, 0)`, `call(25, call(9, 0, 8192, 3, 0x21, -1, 0), 4096, 4096, 3, a)`, ".vm_file.path"},
 
 	{"FD_CLOEXEC", aFile, `os.set_inheritable(f, True)`, "fd[3].close_on_exec"},
 	{"O_APPEND", aFile, `fcntl.fcntl(f, fcntl.F_SETFL, os.O_APPEND)`, "fd[3].f_flags"},

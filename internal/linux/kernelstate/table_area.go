@@ -3,6 +3,8 @@ package kernelstate
 import (
 	"bytes"
 	"fmt"
+
+	"golang.org/x/sys/unix"
 )
 
 var areaTable = table{
@@ -83,8 +85,12 @@ func mappedPath(s scope) link {
 	// Only a layer's file also lies on a mount that no namespace has.
 	const backing = 1<<24 | 1<<25
 	mode, own, overlaid, paths := s.member("f_mode"), s.member("f_path"), s.of("backing_file").member("user_path"), newPathReader(s)
+	sharedMemory := sharedMemoryNamer(s)
 	return link{text: func(w *walker, o object) []byte {
 		path := paths.resolve(w, own.bytes(o.raw))
+		if name := sharedMemory(w, o, path); name != nil {
+			return name
+		}
 		if mode.in(o.raw)&backing != 0 && bytes.HasPrefix(path.name, []byte(unmounted)) {
 			path = paths.resolve(w, w.read(overlaid.address(o.address), int(own.Width/8)))
 		}
@@ -93,4 +99,28 @@ func mappedPath(s scope) link {
 		}
 		return path.named(w)
 	}}
+}
+
+// sharedMemoryNamer returns what describes the file behind anonymous shared memory or a System V segment, and gives nil for any
+// other. No descriptor leads to such a file. Which areas show the same one is among a snapshot's shares.
+func sharedMemoryNamer(s scope) func(w *walker, file object, path resolvedPath) []byte {
+	const isKernels = 1 << 9 // This is S_PRIVATE.
+	inode, typer := s.of("inode"), newFileTyper(s)
+	flags, size, number := inode.member("i_flags"), inode.member("i_size"), inode.member("i_ino")
+	return func(w *walker, file object, path resolvedPath) []byte {
+		if !path.nameless {
+			return nil
+		}
+		at := typer.inode.in(file.raw)
+		if _, magic := typer.of(w, file); magic != unix.TMPFS_MAGIC || w.value(at, flags)&isKernels == 0 {
+			return nil
+		}
+		switch {
+		case string(path.name) == "dev/zero":
+			return fmt.Appendf(nil, "shared memory of %d bytes", w.value(at, size))
+		case bytes.HasPrefix(path.name, []byte("SYSV")):
+			return fmt.Appendf(nil, "segment %d (%s) of %d bytes", w.value(at, number), path.name, w.value(at, size))
+		}
+		return nil
+	}
 }

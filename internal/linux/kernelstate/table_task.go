@@ -77,6 +77,7 @@ var taskTable = table{
 			"They belong to the host's auditing, tracing and patching."),
 		ignored("perf_event_ctxp", "A profiler of the host's makes it, and it outlasts its events. Those of the process's own would be descriptors or areas."),
 		derived("semaphore_undo", "sysvsem", "Every thread has a list, which matters only if it is not empty.", semaphoreUndo),
+		ignored("sysvshm", "It lists the segments that the thread has made. Its end removes only those that nobody has attached, which are not the process's."),
 		ignored("__pad", padding),
 	},
 }

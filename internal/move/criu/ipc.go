@@ -1,11 +1,11 @@
 package criu
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,16 +15,35 @@ import (
 // checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
 // complain only of memory that is mapped.
 func checkNoSystemV() error {
+	attached, err := checkOnlyAttachedSegments()
+	if err == nil && len(attached) > 0 {
+		return objectLeftBehind("shared memory segment")
+	}
+	return err
+}
+
+func objectLeftBehind(object string) error {
+	return fmt.Errorf("the program has a System V %s, which would be left behind", object)
+}
+
+// checkOnlyAttachedSegments is checkNoSystemV for a standby, which carries those. It returns their ids.
+func checkOnlyAttachedSegments() (ids []int, _ error) {
 	for kind, name := range map[string]string{"msg": "message queue", "sem": "semaphore", "shm": "shared memory segment"} {
 		table, err := os.ReadFile("/proc/sysvipc/" + kind)
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
-			return err
+			return nil, err
 		}
-		if bytes.Count(table, []byte("\n")) > 1 {
-			return fmt.Errorf("the program has a System V %s, which would be left behind", name)
+		_, rows, _ := strings.Cut(string(table), "\n")
+		for row := range strings.Lines(rows) {
+			var id, attachments int
+			var other string
+			if _, err := fmt.Sscan(row, &other, &id, &other, &other, &other, &other, &attachments); err != nil || kind != "shm" || attachments == 0 {
+				return nil, objectLeftBehind(name)
+			}
+			ids = append(ids, id)
 		}
 	}
-	return nil
+	return ids, nil
 }
 
 // checkNoQueue does the same for POSIX message queues.

@@ -44,6 +44,8 @@ type standbyDeparture struct {
 	workload standbySource
 	options  standby.SourceOptions
 	source   *standby.SourceTree
+	// segments are those that its surroundings last had.
+	segments []int
 	// out is where the source writes, which is another stream in each part of the move.
 	out struct{ io.Writer }
 }
@@ -63,6 +65,7 @@ func planDeparture(host standbyHost, tree Tree, company *standby.Company) (*stan
 	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold}
 	_, d.options.Contained = host.(*Container)
 	d.options.Alone = !d.options.Contained
+	d.options.CarriesSegments = d.options.Contained && !sameFile(procPath(tree.Root, "ns/ipc"), "/proc/thread-self/ns/ipc")
 	if err := engine.Check(tree.Root, d.options); err != nil {
 		workload.close()
 		return nil, err
@@ -118,6 +121,7 @@ func (d *standbyDeparture) sendSurroundings(tree Tree, out *sender) error {
 	if err != nil {
 		return err
 	}
+	d.segments = s.segments
 	if tree.still != nil {
 		if s.Databases, err = readDatabases(tree); err != nil {
 			return err
@@ -170,6 +174,9 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	shared.Go(func() error { return p.sendOutskirts(t, out) })
 	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))
 	refusal := own.Wait()
+	if refusal == nil {
+		refusal = p.departures.checkSegments()
+	}
 	if err := cmp.Or(shared.Wait(), mover.Fallback(refusal)); err != nil {
 		return err
 	}
@@ -184,6 +191,20 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 
 func (all departures) haveFileEvents() bool {
 	return slices.ContainsFunc(all, func(d *standbyDeparture) bool { return d.source != nil && d.source.HasFileEvents() })
+}
+
+// checkSegments follows the last rounds. The trees of a pod have one namespace, and each carries the segments that it has attached.
+func (all departures) checkSegments() error {
+	var carried []int
+	for _, d := range all {
+		carried = append(carried, d.source.Segments()...)
+	}
+	for _, d := range all {
+		if slices.ContainsFunc(d.segments, func(id int) bool { return !slices.Contains(carried, id) }) {
+			return objectLeftBehind("shared memory segment")
+		}
+	}
+	return nil
 }
 
 func stamped(event string, job func() error) func() error {

@@ -29,11 +29,16 @@ type surroundings struct {
 	// Tmpfs has the files of each, by its mount point.
 	Tmpfs     map[string]node
 	Databases databases
+
+	// segments are the System V segments that some process has attached, which the engine must carry. They are not sent.
+	segments []int
 }
 
 // write writes nothing for the usual freeze, in which nothing has changed.
 func (s *surroundings) write(to io.Writer) error {
-	if reflect.ValueOf(*s).IsZero() {
+	sent := *s
+	sent.segments = nil
+	if reflect.ValueOf(sent).IsZero() {
 		return nil
 	}
 	return gob.NewEncoder(to).Encode(s)
@@ -204,6 +209,7 @@ func (r *surroundingsReader) read() (changed surroundings, err error) {
 	if before.Names == nil {
 		return now, nil
 	}
+	changed.segments = now.segments
 	if *now.Names != *before.Names {
 		changed.Names = now.Names
 	}
@@ -220,7 +226,7 @@ func (r *surroundingsReader) read() (changed surroundings, err error) {
 }
 
 func (r *surroundingsReader) readInside(s *surroundings) error {
-	if err := r.checkNoIPC(); err != nil {
+	if err := r.checkIPC(s); err != nil {
 		return err
 	}
 	var names unix.Utsname
@@ -238,11 +244,11 @@ func (r *surroundingsReader) readInside(s *surroundings) error {
 	return nil
 }
 
-func (r *surroundingsReader) checkNoIPC() error {
+func (r *surroundingsReader) checkIPC(s *surroundings) (err error) {
 	if r.own&unix.CLONE_NEWIPC == 0 {
 		return nil
 	}
-	if err := checkNoSystemV(); err != nil || r.queues == nil {
+	if s.segments, err = checkOnlyAttachedSegments(); err != nil || r.queues == nil {
 		return err
 	}
 	if _, err := r.queues.Seek(0, io.SeekStart); err != nil {

@@ -168,7 +168,7 @@ func (k *areaKind) send(s *Source) (err error) {
 			s.emptied = append(s.emptied, c.Span)
 		}
 	}
-	k.previous = areas
+	k.previous, s.views = areas, k.files.views
 	return s.putNow(m)
 }
 

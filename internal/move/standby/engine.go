@@ -37,6 +37,8 @@ type Engine struct {
 	processors []uint64
 	// vdsoImage is that of a new process.
 	vdsoImage []byte
+	// sharedDevice is that of the files behind shared memory.
+	sharedDevice uint64
 	// tick is the length of a jiffy.
 	tick time.Duration
 }
@@ -79,6 +81,9 @@ func (e *Engine) load() (err error) {
 		return err
 	}
 	if e.tick, err = kernelstate.Tick(); err != nil {
+		return err
+	}
+	if e.sharedDevice, err = readSharedDevice(); err != nil {
 		return err
 	}
 	if e.vectors, err = readVectorLayout(); err != nil {

@@ -76,6 +76,7 @@ func newKinds() []namedKind {
 		{"merging of areas", new(mergingKind)}, // An area's first page settles what it can merge with.
 		{"threads", new(threadKind)},           // The first gives up its privileges here.
 		{"children", ofTree{treeKind: new(birthKind)}},
+		{"shared memory", ofTree{treeKind: new(sharedMemoryKind)}},
 		{"children", ofTree{treeKind: new(kinshipKind)}},
 		{"descriptors", ofTree{treeKind: new(holderKind)}},
 		{"descriptors", new(descriptorKind)},

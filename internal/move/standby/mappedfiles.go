@@ -41,6 +41,8 @@ type mappedFile struct {
 	Size int64
 	// Header is a hash of the first page of a program or a library, which has its build's id. It is zero for other files.
 	Header uint64
+	// Object takes the place of the rest for memory that has no path.
+	Object sharedObject
 }
 
 // sourceFiles are the files that the source has mapped.
@@ -49,6 +51,8 @@ type sourceFiles struct {
 	// news has those that the target must be told of in this round, and changed those that have changed during the move.
 	news    map[fileID]mappedFile
 	changed map[fileID]bool
+	// views are this round's areas of shared objects.
+	views []sharedView
 }
 
 type sourceFile struct {
@@ -58,6 +62,7 @@ type sourceFile struct {
 
 func (f *sourceFiles) beginRound() {
 	f.earlier, f.known, f.news = f.known, make(map[fileID]sourceFile, len(f.known)), map[fileID]mappedFile{}
+	f.views = nil
 	if f.changed == nil {
 		f.changed = map[fileID]bool{}
 	}
@@ -66,6 +71,9 @@ func (f *sourceFiles) beginRound() {
 // describe looks at an area's file. The freeze trusts the last round's path if the file has not changed. A directory that
 // has been renamed since then shows when the finished standby is compared.
 func (f *sourceFiles) describe(s *Source, r *areaRecord) (err error) {
+	if isObject, err := f.describeObject(s, r); isObject || err != nil {
+		return err
+	}
 	if _, done := f.known[r.File]; done {
 		return nil
 	}
@@ -190,6 +198,9 @@ func (f *targetFiles) settle(t *Standby) error {
 }
 
 func (f *targetFiles) settleFile(t *Standby, root int, file *targetFile, areas []area) error {
+	if file.wanted.Object.Size != 0 {
+		return settleObject(t, file, areas)
+	}
 	if !t.frozen && slices.ContainsFunc(areas, func(a area) bool { return a.isShared() }) {
 		return nil
 	}

@@ -67,8 +67,8 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{kind: "alarm", shows: "0"},
 		{kind: "inotify", shows: "0"},
 		{kind: "child", shows: "0"},
-		{"shared-memory", "0", "no path leads to /dev/zero"},
 		{kind: "deleted-file", shows: "0"},
+		{kind: "shared-memory", shows: "0"},
 		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
 	} {
 		t.Run(row.kind, func(t *testing.T) {

@@ -24,6 +24,7 @@ type (
 		Streams          [3]string
 		Contained, Alone bool
 		Company          *Company
+		CarriesSegments  bool
 		BeforeRepair     func() error
 	}
 	TargetOptions struct {
@@ -44,6 +45,7 @@ func (*SourceTree) Round() (uint64, error)                  { return 0, errProce
 func (*SourceTree) Throttle(context.Context, *atomic.Int64) {}
 func (*SourceTree) Stop() error                             { return errProcessor }
 func (*SourceTree) Stopped() []int                          { return nil }
+func (*SourceTree) Segments() []int                         { return nil }
 func (*SourceTree) Thaw()                                   {}
 func (*SourceTree) Freeze() error                           { return errProcessor }
 func (*SourceTree) Close()                                  {}

@@ -72,9 +72,10 @@ type task struct {
 	// launched sees the standby before the engine does.
 	launched func(standby int)
 	// link stands between the source and the stream, beforeFreeze follows the rounds, and beforeRelease sees both copies.
-	link          func(io.Writer) io.Writer
-	beforeFreeze  func()
-	beforeRelease func(standby int)
+	link            func(io.Writer) io.Writer
+	beforeFreeze    func()
+	beforeRelease   func(standby int)
+	afterFirstRound func()
 	// whileStopped comes between the source's stop and the hold on its packets.
 	whileStopped func()
 	abort        bool
@@ -105,6 +106,7 @@ func start(t testing.TB, words ...string) *task {
 func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) *task {
 	needRoot(t)
 	k := &task{TB: t, runtime: runtime, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
+	k.source.CarriesSegments = true
 	k.host = k.network.newHost()
 	k.network.connect(k.host)
 	check(os.WriteFile(k.dir+"/locked", nil, 0o600))
@@ -283,6 +285,12 @@ func (k *task) move() error {
 	if err == nil {
 		k.tree = source
 		defer source.Close()
+	}
+	if err == nil && k.afterFirstRound != nil {
+		_, err = source.Round()
+		k.afterFirstRound()
+	}
+	if err == nil {
 		err = source.Converge(k.Context())
 	}
 	if err == nil {
@@ -361,7 +369,7 @@ func (k *task) compareProcess(source, standby int) {
 	const rseqFields, chunk = 32, 1 << 20
 	contents := [2][]byte{make([]byte, chunk), make([]byte, chunk)}
 	for _, r := range must(peek.OfProcess[areaRecord](k.engine.areas, source)) {
-		if r.isKernels() || r.Flags&vmAccess == 0 && r.OwnPages == 0 {
+		if r.isKernels() || r.Flags&vmAccess == 0 && r.OwnPages == 0 || r.Flags&vmShared != 0 && r.End-r.Start > 1<<30 { // To read would fill the last.
 			continue
 		}
 		for start := r.Start; start < r.End; start += chunk {

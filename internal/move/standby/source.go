@@ -42,6 +42,9 @@ type SourceOptions struct {
 	Alone bool
 	// Company, unless it is nil, is shared with the task's other trees, and the caller must check it.
 	Company *Company
+	// CarriesSegments says that the task has an IPC namespace of its own, so the System V segments that it has attached can move
+	// with it. Any others are the caller's to find, by [SourceTree.Segments].
+	CarriesSegments bool
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.
@@ -94,6 +97,7 @@ type Source struct {
 	private   []precopy.Private
 	emptied   []precopy.Span
 	pageBytes uint64
+	views     []sharedView
 	// deathSignal is what a child has asked for at its parent's death.
 	deathSignal uint64
 	guests      []guest

@@ -39,6 +39,7 @@ type SourceTree struct {
 	// failingSince has those whose last round has failed.
 	failingSince map[processKey]time.Time
 	observer     observer
+	shared       map[sharedObject]*precopy.SharedPages
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks      chan struct{}
 	fileEvents fileEvents
@@ -104,7 +105,7 @@ func (e *Engine) Check(pid int, options SourceOptions) error {
 func (e *Engine) newSourceTree(pid int, to io.Writer, options SourceOptions) *SourceTree {
 	return &SourceTree{
 		engine: e, options: options, lineage: lineage{engine: e, root: pid, holds: map[int]*hold{}}, link: &outlet{to: to},
-		failingSince: map[processKey]time.Time{}, looks: make(chan struct{}, mostAtOnce),
+		failingSince: map[processKey]time.Time{}, looks: make(chan struct{}, mostAtOnce), shared: map[sharedObject]*precopy.SharedPages{},
 	}
 }
 
@@ -372,5 +373,8 @@ func (tree *SourceTree) Close() {
 	for _, s := range tree.all {
 		s.close()
 	}
-	tree.all = nil
+	for _, pages := range tree.shared {
+		pages.Close()
+	}
+	tree.all, tree.shared = nil, nil
 }

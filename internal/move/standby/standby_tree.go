@@ -24,10 +24,11 @@ type StandbyTree struct {
 	options TargetOptions
 	link    *bufio.Reader
 	// all has parents first, and byID has the same by their own ids. root is the first, whose tracer runs the rounds.
-	root *Standby
-	all  []*Standby
-	byID map[int]*Standby
-	ids  idChooser
+	root    *Standby
+	all     []*Standby
+	byID    map[int]*Standby
+	ids     idChooser
+	objects targetObjects
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks  chan struct{}
 	frozen bool
@@ -47,11 +48,14 @@ func (e *Engine) Receive(from io.Reader, options TargetOptions) (*StandbyTree, e
 	}
 	tree := &StandbyTree{
 		engine: e, options: options, link: bufio.NewReaderSize(from, streamBuffer), byID: map[int]*Standby{},
-		ids:   idChooser{spares: map[int]bool{}},
+		ids: idChooser{spares: map[int]bool{}}, objects: targetObjects{all: map[sharedObject]*targetObject{}},
 		looks: make(chan struct{}, mostAtOnce), decision: make(chan bool), outcome: make(chan error),
 	}
 	tree.root = tree.newStandby(nil)
-	go func() { tree.outcome <- spare.Thread(tree.serve) }()
+	go func() {
+		tree.outcome <- spare.Thread(tree.serve)
+		tree.close() // To unmap shared memory takes too long for the freeze.
+	}()
 	if err := <-tree.outcome; err != nil {
 		return nil, err
 	}
@@ -60,7 +64,6 @@ func (e *Engine) Receive(from io.Reader, options TargetOptions) (*StandbyTree, e
 
 // serve is the whole life of the first standby's tracer.
 func (tree *StandbyTree) serve() error {
-	defer tree.close()
 	if err := tree.build(); err != nil {
 		return errors.Join(err, tree.kill())
 	}
@@ -223,6 +226,11 @@ func (tree *StandbyTree) kill() (failure error) {
 	for _, t := range tree.all { // Any of them may be the last to close a connection.
 		t.silenceAll()
 	}
+	for o, made := range tree.objects.all { // The namespace may be a pod's, and outlast them.
+		tree.removeSegment(o)
+		made.close()
+	}
+	tree.objects.all = nil
 	for _, t := range slices.Backward(tree.all) {
 		failure = errors.Join(failure, t.do(t.kill))
 		t.close() // The end of its tracer also kills any stand-in that a failure has left.
@@ -234,6 +242,9 @@ func (tree *StandbyTree) kill() (failure error) {
 func (tree *StandbyTree) close() {
 	for _, t := range tree.all {
 		t.close()
+	}
+	for _, made := range tree.objects.all {
+		made.close()
 	}
 }
 

@@ -34,6 +34,9 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 		{"threads-children", nobody},
 		{"settings", root},
 		{"successors", nobody},
+		{"shared-memory", nobody},
+		{"segments", root},
+		{"segments", nobody},
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)
@@ -58,6 +61,37 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each process alone equals its standby in the first three, so only their relations tell.
+func TestATreeThatNoStandbysCanEqualIsRefused(t *testing.T) {
+	program := compileTrees(t)
+	for kind, refusal := range map[string]string{
+		"one-directory":    "only in the source does process 2 share its fs with process 1",
+		"one-memory":       "only in the source does process 2 share its mm with process 1",
+		"own-host-name":    "only in the copy does process 2 share a namespace",
+		"own-ids":          "PID namespace of its own",
+		"passing-obstacle": "userfaultfd",
+	} {
+		t.Run(kind, func(t *testing.T) {
+			k := start(t, program, kind)
+			k.source.Contained = true
+			k.expectKept()
+			k.mustRefuse(refusal)
+			k.expectKept()
+		})
+	}
+}
+
+func TestAChildThatEndsInTheRoundsRefusesNothing(t *testing.T) {
+	k := start(t, compileTrees(t), "passing-obstacle")
+	k.expectKept()
+	if err := k.engine.Check(k.pid, k.source); err == nil || !strings.Contains(err.Error(), "in process 2 (trees)") {
+		t.Errorf("a child that lasts gives %v", err)
+	}
+	k.afterFirstRound = k.expectKept
+	k.mustMove()
+	k.expectKept()
 }
 
 // anonymousMemory adds up the shares that a tree's processes have of their pages.

@@ -17,6 +17,7 @@
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -273,6 +274,36 @@ static void siblings_memory(void) {
 	share_and_check(memset(area, 'b', forked_size), forked_size, 'b');
 }
 
+// The child has only a part of it, and later none of its pages. The last is new at each question.
+static void shared_memory(void) {
+	long *counts = (long *)map(4 * page, MAP_SHARED, 0), *second = counts + page / 8, *dropped = counts + 2 * page / 8, *fresh = 0;
+	char *sparse = mmap(0, 1L << 32, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+	if (!member()) {
+		CHECK(!munmap(counts, page) && !mprotect(dropped, page, PROT_READ));
+		FOR_EACH_QUESTION CHECK(++*second == 2 * count - 1 && *dropped == (count % 2 ? 0 : count - 1) && ++sparse[count << 24] == 1);
+	}
+	FOR_EACH_QUESTION {
+		CHECK(++*counts == count && ++*second == 2 * count && sparse[count << 24] == 1 && (!fresh || *fresh == count - 1));
+		if (count % 2) *dropped = count;
+		else CHECK(!madvise(dropped, page, MADV_REMOVE));
+		munmap(fresh, page), fresh = (long *)map(page, MAP_SHARED, 0), *fresh = count;
+	}
+}
+
+// One is as small as PostgreSQL's, and is used beyond its size. The other has been removed.
+static void segments(void) {
+	int small = (shmctl(shmget(IPC_PRIVATE, 1, 0600), IPC_RMID, 0), shmget(0x1234, 56, IPC_CREAT | 0640)), large = shmget(0x5678, mebibyte, IPC_CREAT | 0600);
+	long *first = shmat(small, 0, 0), *seen = shmat(small, 0, SHM_RDONLY), *second = shmat(large, 0, 0);
+	struct shmid_ds state;
+	CHECK(first != (void *)-1 && second != (void *)-1 && !shmctl(large, IPC_RMID, 0));
+	if (!member()) FOR_EACH_QUESTION first[500]++, second[count * page / 8] = count;
+	FOR_EACH_QUESTION {
+		CHECK(seen[500] == count && second[count * page / 8] == count && second[page / 8] == 1 && shmget(0x1234, 0, 0) == small && shmget(0x5678, 0, 0) < 0);
+		CHECK(!shmctl(small, IPC_STAT, &state) && state.shm_nattch == 4 && state.shm_segsz == 56 && state.shm_perm.mode == 0640 && state.shm_perm.cuid == getuid());
+		CHECK(!shmctl(large, IPC_STAT, &state) && state.shm_nattch == 2 && state.shm_perm.mode == (SHM_DEST | 0600));
+	}
+}
+
 // At each question, one child of each sort takes the place of the last.
 static void successors(void) {
 	char *area = map(4 * mebibyte, MAP_PRIVATE, 0);
@@ -284,6 +315,28 @@ static void successors(void) {
 		if (!(pids[0] = member())) FOR_EACH_QUESTION CHECK(is_filled(area, 4 * mebibyte, count - 1));
 		if (!(pids[1] = member())) run_again("stay-in-place");
 	} while (next_question());
+}
+
+static int stay_idle(void *unused) { for (;;) pause(); }
+
+static void clone_with(int flags) {
+	CHECK(clone(stay_idle, map(16 * page, MAP_PRIVATE, 0) + 16 * page, flags | SIGCHLD, 0) > 0);
+	stay_in_place();
+}
+
+static void one_directory(void) { clone_with(CLONE_FS); }
+static void one_memory(void) { clone_with(CLONE_VM); }
+static void own_host_name(void) { clone_with(CLONE_NEWUTS); }
+static void own_ids(void) { clone_with(CLONE_NEWPID); }
+
+// The child has something that is not carried, until the second question.
+static void passing_obstacle(void) {
+	int pid = member();
+	if (!pid) {
+		CHECK(syscall(SYS_userfaultfd, 1) >= 0);
+		stay_in_place();
+	}
+	FOR_EACH_QUESTION if (count == 2) close(members[--member_count]), wait_for(pid);
 }
 
 int main(int argc, char **argv) {
@@ -309,5 +362,12 @@ int main(int argc, char **argv) {
 	KIND(forked_memory);
 	KIND(siblings_memory);
 	KIND(successors);
+	KIND(shared_memory);
+	KIND(segments);
+	KIND(one_directory);
+	KIND(one_memory);
+	KIND(own_host_name);
+	KIND(own_ids);
+	KIND(passing_obstacle);
 	abort();
 }
