@@ -19,7 +19,7 @@ func (sh *shell) hoard() (check func()) {
 }
 
 func TestAContainerInheritsMemoryThatIsChargedToItself(t *testing.T) {
-	s := newContainerdSite(t)
+	s := newContainerdSite(t, withCRIU)
 	id := s.a.attach()
 	s.a.ctrRun("web", server(7), "--seccomp", "--memory-limit", fmt.Sprint(256<<20), "--mount", "type=cgroup,src=cgroup,dst=/sys/fs/cgroup,options=ro")
 	sh := s.dial(id, 7)

@@ -103,6 +103,7 @@ func TestTheEnginesTakeTurnsWithOneContainer(t *testing.T) {
 	s.moveBy(client.Standby, id, s.a)
 	s.moveBy(client.Standby, id, s.b)
 
+	sh.do("kill $!; wait", "")
 	sh.do("sleep 3600 </dev/ptmx >/dev/null 2>&1 & :", "")
 	forecast := must(s.store.CheckDrain(s.Context(), client.DrainRequest{Hosts: []string{s.b.name}})).Tasks[0]
 	s.equal("the dry run's engine", string(forecast.Engine), string(client.CRIU))

@@ -66,6 +66,9 @@ func (birthKind) sendAll(tree *SourceTree) error {
 		if err := tree.runStage(born, 0); err != nil {
 			return err
 		}
+		if err := tree.checkStaysShared(born); err != nil {
+			return err
+		}
 	}
 	if tree.frozen && len(tree.unborn) > 0 {
 		return refuse("the parent of %v cannot be found", tree.unborn[0])

@@ -17,8 +17,8 @@ type chute struct {
 	fd, own int
 }
 
-// chuteRoom is how many files may wait in one.
-const chuteRoom = 64
+// chuteRoom is how many files may wait in one. They count against the limit of every other process of root's that passes any.
+const chuteRoom = 16
 
 // openChute makes the calls that have been added, and adds one more.
 func openChute(t *Standby, tid int) (*chute, error) {

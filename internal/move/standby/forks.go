@@ -39,3 +39,38 @@ func (f *targetFiles) clone() targetFiles {
 	}
 	return copied
 }
+
+// checkStaysShared refuses a tree whose standbys would take much more memory than it does. A fork has only one forker, so it
+// cannot share some pages with its parent and others with a sibling. CRIU can. The newborn are compared with their parents, and
+// with their eldest and their next siblings.
+func (tree *SourceTree) checkStaysShared(born []*Source) error {
+	if tree.frozen || tree.isTrial { // One that is new in the freeze has only just been forked.
+		return nil
+	}
+	_ = atOnce(born, func(newborn **Source) error { // It cannot fail.
+		if s := *newborn; s.failure == nil {
+			s.unshared = s.writes.Unshared(tree.nearestElders(s))
+		}
+		return nil
+	})
+	// Every parent writes some pages after its forks, and a child is given one copy of those.
+	const negligible, negligibleEach, mostShare = 8 << 20, 256 << 10, 25
+	var unshared, largest uint64
+	for _, s := range tree.all {
+		unshared, largest = unshared+s.unshared, max(largest, s.writes.Held())
+	}
+	if unshared > max(negligible, largest/mostShare, uint64(len(tree.all))*negligibleEach) {
+		return refuse("they share %d MiB that their standbys cannot", unshared>>20)
+	}
+	return nil
+}
+
+func (tree *SourceTree) nearestElders(s *Source) []*precopy.Writes {
+	all := []*precopy.Writes{s.parent.writes}
+	for _, other := range tree.all[:slices.Index(tree.all, s)] {
+		if other.isSiblingOf(s.relative) && runOneImage(other.relative, s.relative) {
+			all = append(all[:min(len(all), 2)], other.writes)
+		}
+	}
+	return all
+}

@@ -39,10 +39,18 @@ func seedOf(t *testing.T) uint64 {
 }
 
 // testdata/random.c checks its own state, and the clients check every byte. A third of the attempts have a mover killed.
-func TestRandomMovesUnderRandomKillsLoseNothing(t *testing.T) {
+func TestRandomMovesUnderRandomKillsLoseNothing(t *testing.T) { moveAtRandom(t, "random", 7001) }
+
+// testdata/family.c also has children that begin, run other programs and end all the time.
+func TestRandomMovesOfATreeUnderRandomKillsLoseNothing(t *testing.T) {
+	moveAtRandom(t, "family", 7001, 7002)
+}
+
+// moveAtRandom takes the ports at which a program echoes.
+func moveAtRandom(t *testing.T, program string, ports ...uint16) {
 	seed := seedOf(t)
-	r := newRandomMover(t, seed)
-	clients := r.startClients(seed)
+	r := newRandomMover(t, program, seed)
+	clients := r.startClients(seed, ports)
 	defer clients.stop()
 	for attempts, lastCommit := 1, 0; r.outcomes[committed] < *randomMoves && !t.Failed(); attempts++ {
 		if attempts > lastCommit+30 {
@@ -79,8 +87,8 @@ type randomMover struct {
 
 const ofSource, ofTarget = 0, 1
 
-func newRandomMover(t *testing.T, seed uint64) *randomMover {
-	program := compile(t, "random")
+func newRandomMover(t *testing.T, name string, seed uint64) *randomMover {
+	program := compile(t, name)
 	own := must(cgroup.Of(os.Getpid())).Mounted()
 	at := slices.IndexFunc(own, func(c cgroup.Cgroup) bool { return len(c.Controllers) == 0 })
 	if at < 0 {
@@ -254,9 +262,19 @@ func (a *attempt) whyAborted() string {
 
 // endRepairs does what the caller of BeforeRepair owes.
 func (r *randomMover) endRepairs() {
-	pidfd := must(unix.PidfdOpen(r.pid, 0))
+	if string(must(os.ReadFile(r.cgroup+"/cgroup.freeze"))) == "0\n" { // No socket is put into that mode before.
+		return
+	}
+	eventually(r, "the task is frozen", func() bool { return bytes.Contains(must(os.ReadFile(r.cgroup+"/cgroup.events")), []byte("frozen 1")) })
+	for _, pid := range r.processesOf(r.pid) {
+		r.endRepairsOf(pid)
+	}
+}
+
+func (r *randomMover) endRepairsOf(pid int) {
+	pidfd := must(unix.PidfdOpen(pid, 0))
 	defer closeDescriptor(pidfd)
-	for _, record := range must(peek.OfProcess[fileRecord](r.engine.files, r.pid)) {
+	for _, record := range must(peek.OfProcess[fileRecord](r.engine.files, pid)) {
 		const forced = 2 // This is SK_FORCE_REUSE, which only repair mode sets.
 		if claimsConnection(&record) && record.Socket.Options.ReuseAddress == forced {
 			check(borrow(pidfd, record.fd(), func(own int) error {
@@ -270,6 +288,7 @@ func (r *randomMover) endRepairs() {
 type echoClients struct {
 	testing.TB
 	network *network
+	ports   []uint16
 	// opening is held while a connection may wait at the listener, where a move would lose it.
 	opening sync.RWMutex
 	// progress counts each client's reads.
@@ -278,12 +297,14 @@ type echoClients struct {
 	stop           func()
 }
 
-func (r *randomMover) startClients(seed uint64) *echoClients {
-	c := &echoClients{TB: r.TB, network: r.network}
-	eventually(r, "the task echoes", func() bool {
-		client, err := c.network.dial(netip.AddrPortFrom(task6, 7001))
-		return err == nil && c.greet(client) == nil && client.Close() == nil
-	})
+func (r *randomMover) startClients(seed uint64, ports []uint16) *echoClients {
+	c := &echoClients{TB: r.TB, network: r.network, ports: ports}
+	for _, port := range ports {
+		eventually(r, "the task echoes", func() bool {
+			client, err := c.network.dial(netip.AddrPortFrom(task6, port))
+			return err == nil && c.greet(client) == nil && client.Close() == nil
+		})
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	for i := range c.progress {
@@ -320,10 +341,10 @@ func (*echoClients) greet(client *os.File) error {
 	return errors.Join(err, client.SetDeadline(time.Time{}))
 }
 
-func (c *echoClients) open(to netip.Addr) (*os.File, error) {
+func (c *echoClients) open(to netip.AddrPort) (*os.File, error) {
 	c.opening.RLock()
 	defer c.opening.RUnlock()
-	client, err := c.network.dial(netip.AddrPortFrom(to, 7001))
+	client, err := c.network.dial(to)
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +354,7 @@ func (c *echoClients) open(to netip.Addr) (*os.File, error) {
 
 // converse sends bursts of any size, with rests between them that leave the connection idle, or its buffers full.
 func (c *echoClients) converse(ctx context.Context, random *rand.Rand, progress *atomic.Int64) error {
-	client, err := c.open([]netip.Addr{task6, task4}[random.IntN(2)])
+	client, err := c.open(netip.AddrPortFrom([]netip.Addr{task6, task4}[random.IntN(2)], c.ports[random.IntN(len(c.ports))]))
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,9 @@ type Source struct {
 	// givenProcessors are those that the first process's host gave it.
 	givenProcessors processorSet
 
+	// unshared counts the bytes that its standby has for itself, though it shared them at its birth.
+	unshared uint64
+
 	// writes is nil in a trial.
 	writes  *precopy.Writes
 	stages  []stage

@@ -71,6 +71,7 @@ func TestATreeThatNoStandbysCanEqualIsRefused(t *testing.T) {
 		"one-memory":       "only in the source does process 2 share its mm with process 1",
 		"own-host-name":    "only in the copy does process 2 share a namespace",
 		"own-ids":          "PID namespace of its own",
+		"divided-memory":   "that their standbys cannot",
 		"passing-obstacle": "userfaultfd",
 	} {
 		t.Run(kind, func(t *testing.T) {

@@ -22,6 +22,8 @@ type Writes struct {
 	frozen bool
 	// forker is the process from whose copy this one's has been forked, until the first scan.
 	forker *Writes
+	// fromForker has the pages that the first scan found the copy to have already.
+	fromForker set
 }
 
 // A Private is an area whose written pages belong to its process.

@@ -32,9 +32,23 @@ func (w *Writes) inherited(pages set) set {
 	if forker == nil {
 		return nil
 	}
-	w.forker = nil
-	return w.sharedWith(forker, pages)
+	w.forker, w.fromForker = nil, w.sharedWith(forker, pages)
+	return w.fromForker
 }
+
+// Unshared follows the first Scan. It counts the bytes that the copy has of its own, though its process shares them with some others.
+func (w *Writes) Unshared(others []*Writes) uint64 {
+	own := w.held.minus(w.fromForker)
+	w.fromForker = nil
+	before := own.size()
+	for _, other := range others {
+		own = own.minus(w.sharedWith(other, own))
+	}
+	return before - own.size()
+}
+
+// Held counts the bytes of the copy's pages.
+func (w *Writes) Held() uint64 { return w.held.size() }
 
 func (w *Writes) sharedWith(other *Writes, pages set) (shared set) {
 	const gapWorthReading, pieceSize = 64 * page, 16 << 20

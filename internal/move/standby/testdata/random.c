@@ -136,7 +136,11 @@ static void *echoes(void *arg) {
 	}
 }
 
-int main(int argc, char **argv) {
+#ifndef RANDOM_MAIN
+#define RANDOM_MAIN main
+#endif
+
+int RANDOM_MAIN(int argc, char **argv) {
 	pthread_t t;
 	pthread_create(&t, 0, settings, (void *)(atol(argv[1]) + 3)), pthread_create(&t, 0, echoes, (void *)(atol(argv[1]) + 4));
 	pthread_create(&t, 0, channels, (void *)(atol(argv[1]) + 5));

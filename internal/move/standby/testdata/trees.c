@@ -274,6 +274,14 @@ static void siblings_memory(void) {
 	share_and_check(memset(area, 'b', forked_size), forked_size, 'b');
 }
 
+// Each half is shared by others, so no one forker has both.
+static void divided_memory(void) {
+	char *area = map(2 * forked_size, MAP_PRIVATE, 'a');
+	if (!member()) memset(area, 'b', forked_size), stay_in_place();
+	if (!member()) stay_in_place();
+	memset(area + forked_size, 'c', forked_size), stay_in_place();
+}
+
 // The child has only a part of it, and later none of its pages. The last is new at each question.
 static void shared_memory(void) {
 	long *counts = (long *)map(4 * page, MAP_SHARED, 0), *second = counts + page / 8, *dropped = counts + 2 * page / 8, *fresh = 0;
@@ -361,6 +369,7 @@ int main(int argc, char **argv) {
 	KIND(settings);
 	KIND(forked_memory);
 	KIND(siblings_memory);
+	KIND(divided_memory);
 	KIND(successors);
 	KIND(shared_memory);
 	KIND(segments);
