@@ -331,6 +331,9 @@ func keepingAllPages(t *Standby, areas []area, mapAfresh func()) error {
 	if err != nil {
 		return err
 	}
+	if err := t.noteCopying(spans); err != nil {
+		return err
+	}
 	contents := make([][]byte, len(spans))
 	for i, s := range spans {
 		contents[i] = make([]byte, s.Size())

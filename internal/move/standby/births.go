@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"reflect"
@@ -23,6 +24,8 @@ type birth struct {
 	ID, Parent int
 	// Forker is the process that makes it: its parent, or a sibling. Thread is the one of its threads that does, or byFounder.
 	Forker, Thread int
+	// IsAdopted says that the forker is neither, and only has its session. It is then made as an orphan, whom its parent adopts.
+	IsAdopted bool
 	// Session is one that must be begun for it, or zero if it has the forker's.
 	Session int
 	// WasContinued says that its parent has yet to hear of that.
@@ -93,17 +96,32 @@ func (tree *SourceTree) nextGeneration() (generation []*Source) {
 		if parent == nil || parent.threads.byID[r.parentThread] == nil {
 			return false
 		}
-		waitsFor := func(like func(a, b *relative) bool) bool {
-			isElder := func(s *Source) bool { return s.failure == nil && s.isSiblingOf(r) && like(s.relative, r) }
-			return slices.ContainsFunc(generation, isElder) && !slices.ContainsFunc(tree.all, isElder)
-		}
-		if waitsFor(runOneImage) || r.session != r.parent.session && waitsFor(func(a, b *relative) bool { return a.session == b.session }) {
+		isElder := func(s *Source) bool { return s.failure == nil && s.isSiblingOf(r) && runOneImage(s.relative, r) }
+		if slices.ContainsFunc(generation, isElder) && !slices.ContainsFunc(tree.all, isElder) || tree.awaitsSession(r, generation) {
 			return false
 		}
 		generation = append(generation, tree.newSource(r, parent))
 		return true
 	})
 	return generation
+}
+
+// awaitsSession reports whether an orphan's session has yet to be begun by another. A stand-in would take its leader's id.
+func (tree *SourceTree) awaitsSession(r *relative, generation []*Source) bool {
+	hasIt := func(s *Source) bool { return s.failure == nil && s.relative.session == r.session }
+	if r.session == r.id() || slices.ContainsFunc(tree.all, hasIt) {
+		return false
+	}
+	leader := tree.leaderOf(r)
+	return slices.ContainsFunc(generation, hasIt) || leader != nil && !leader.kin.isZombie()
+}
+
+// leaderOf returns that of a process's session, or nil if it has gone.
+func (tree *SourceTree) leaderOf(r *relative) *relative {
+	if at := slices.IndexFunc(tree.found, func(other *relative) bool { return other.id() == r.session }); at >= 0 {
+		return tree.found[at]
+	}
+	return nil
 }
 
 // runOneImage reports whether two processes descend by forks from one exec.
@@ -164,8 +182,8 @@ func (s *Source) planOwnBirth() error {
 	return nil
 }
 
-// forkersOf returns those that could give a process its parent and its session, with the parent first. If none has that
-// session it returns the parent, who then needs a stand-in for the session's leader.
+// forkersOf returns those that could give a process its parent and its session, with the parent first. If no near relative has that
+// session it returns any process that does, or else the parent, who then needs a stand-in for the session's leader.
 func (tree *SourceTree) forkersOf(r *relative) (all []*Source) {
 	parent := tree.sourceOf(r.parent)
 	for _, s := range tree.all {
@@ -174,15 +192,23 @@ func (tree *SourceTree) forkersOf(r *relative) (all []*Source) {
 			all = append(all, s)
 		}
 	}
-	if len(all) == 0 {
-		return []*Source{parent}
+	if len(all) > 0 {
+		return all
 	}
-	return all
+	for _, s := range slices.Backward(tree.all) { // The later are likelier to descend from its parent.
+		if s.failure == nil && s.relative.session == r.session {
+			return []*Source{s}
+		}
+	}
+	return []*Source{parent}
 }
 
 func planBirth(r *relative, forker *Source) (birth, error) {
 	b := birth{ID: r.id(), Parent: r.parent.id(), Forker: forker.relative.id(), Thread: forker.relative.id(), WasContinued: r.kin.wasContinued()}
+	b.IsAdopted = b.Forker != b.Parent && !forker.isSiblingOf(r)
 	switch {
+	case b.IsAdopted && (r.parentThread != b.Parent || !forker.relative.descendsFrom(r.parent)):
+		return b, refuse("its parent has left the session that it is in")
 	case r.kin.Place.Level != r.parent.kin.Place.Level:
 		return b, refuse("it is in a PID namespace of its own")
 	case unix.Signal(r.kin.ExitSignal) != unix.SIGCHLD:
@@ -191,6 +217,9 @@ func planBirth(r *relative, forker *Source) (birth, error) {
 		return b, refuse("its session was begun outside the task")
 	case r.session != forker.relative.session:
 		b.Session = r.session
+	}
+	if b.Session != 0 && b.Session != b.ID && forker.tree.leaderOf(r) != nil {
+		return b, refuse("the leader of its session has ended, and waits to be collected")
 	}
 	own, err := r.kin.Credentials.credentials()
 	switch {
@@ -248,11 +277,8 @@ func (t *Standby) beBorn(b birth, forker *Standby) error {
 	if b.Program != "" { // It then costs nothing, however large the forker is.
 		flags = unix.CLONE_VM
 	}
-	err := forker.do(func() (err error) {
-		t.pid, t.parentTID, err = forker.beget(b, flags)
-		return err
-	})
-	if err != nil {
+	var err error
+	if t.pid, t.parentTID, err = t.tree.beget(b, flags); err != nil {
 		return err
 	}
 	return t.do(func() error {
@@ -346,6 +372,22 @@ func (t *Standby) stayCopy(forker *Standby) (err error) {
 }
 
 // beget makes the process of a birth, and returns the caller's ids for it and for the thread whose child it is. It waits for attach.
+func (tree *StandbyTree) beget(b birth, flags uint64) (pid, parentTID int, err error) {
+	parent, forker := tree.byID[b.Parent], tree.byID[b.Forker]
+	if b.IsAdopted { // No standby is a subreaper otherwise, until its last round.
+		if err := (shade{parent, parent.pid}).call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1); err != nil {
+			return 0, 0, err
+		}
+		defer func() { err = cmp.Or(err, shade{parent, parent.pid}.call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 0)) }()
+	}
+	err = forker.do(func() (err error) {
+		pid, parentTID, err = forker.beget(b, flags)
+		return err
+	})
+	return pid, parentTID, err
+}
+
+// beget is the forker's part in that.
 func (t *Standby) beget(b birth, flags uint64) (pid, parentTID int, err error) {
 	tid := t.founder
 	if b.Thread != byFounder {
@@ -364,6 +406,14 @@ func (t *Standby) beget(b birth, flags uint64) (pid, parentTID int, err error) {
 		}()
 	}
 	switch {
+	case b.IsAdopted:
+		spare := t.tree.ids.reserve(t, nil)
+		defer t.tree.ids.release(spare)
+		err = t.withStandIn(tid, spare, func(middle int) (err error) {
+			pid, err = t.spawn(middle, middle, b.ID, flags)
+			return err
+		})
+		return pid, t.tree.byID[b.Parent].pid, err
 	case b.Forker != b.Parent:
 		pid, err = t.spawn(tid, t.parentTID, b.ID, flags|unix.CLONE_PARENT)
 		return pid, t.parentTID, err
@@ -382,7 +432,7 @@ func (t *Standby) beget(b birth, flags uint64) (pid, parentTID int, err error) {
 	return pid, tid, err
 }
 
-// withStandIn has a thread make a child with the id of a leader that has ended, and ends that again after f. The child shares the
+// withStandIn has a thread make a child with an id, as of a leader that has ended, and ends that again after f. The child shares the
 // standby's memory, and so its stub.
 func (t *Standby) withStandIn(tid, id int, f func(pid int) error) error {
 	pid, err := t.spawn(tid, tid, id, unix.CLONE_VM)
@@ -392,11 +442,12 @@ func (t *Standby) withStandIn(tid, id int, f func(pid int) error) error {
 	if err := attach(pid); err != nil {
 		return err
 	}
-	if err := f(pid); err != nil {
-		return err
-	}
+	failure := f(pid)
+	t.stub.reset()
 	if err := t.stub.exit(pid, 0); err != nil {
 		return err
 	}
-	return t.collect(tid, id)
+	t.hasLostChild = true
+	_, err = t.stub.try(tid, unix.SYS_WAIT4, uint64(id), 0, unix.WALL|unix.WNOHANG, 0) // The kernel may have collected it.
+	return cmp.Or(failure, err)
 }

@@ -106,8 +106,10 @@ func (t *Standby) spawn(tid, parentTID, id int, flags uint64) (pid int, _ error)
 		return 0, refuse("the new process %d is not the child of the thread that it should be", got)
 	}
 	if int(got) != id {
-		_ = unix.Kill(pid, unix.SIGKILL) // If its parent outlasts that, the witness finds a zombie too many.
-		return 0, refuse("the id %d is in use here", id)
+		if err := attach(pid); err != nil {
+			return 0, err
+		}
+		return 0, errors.Join(refuse("the id %d is in use here", id), unix.Kill(pid, unix.SIGKILL), awaitEnd(pid)) // Its parent collects it later.
 	}
 	return pid, nil
 }

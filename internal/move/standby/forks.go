@@ -4,6 +4,7 @@ package standby
 
 import (
 	"maps"
+	"os"
 	"slices"
 
 	"perch.example/perch/internal/move/part/precopy"
@@ -53,13 +54,12 @@ func (tree *SourceTree) checkStaysShared(born []*Source) error {
 		}
 		return nil
 	})
-	// Every parent writes some pages after its forks, and a child is given one copy of those.
-	const negligible, negligibleEach, mostShare = 8 << 20, 256 << 10, 25
+	const mostShare = 25
 	var unshared, largest uint64
 	for _, s := range tree.all {
 		unshared, largest = unshared+s.unshared, max(largest, s.writes.Held())
 	}
-	if unshared > max(negligible, largest/mostShare, uint64(len(tree.all))*negligibleEach) {
+	if unshared > max(negligibleCopies(len(tree.all)), largest/mostShare) {
 		return refuse("they share %d MiB that their standbys cannot", unshared>>20)
 	}
 	return nil
@@ -73,4 +73,26 @@ func (tree *SourceTree) nearestElders(s *Source) []*precopy.Writes {
 		}
 	}
 	return all
+}
+
+// negligibleCopies is how many bytes a tree's standbys may have more than it. Every parent writes some pages after its forks.
+func negligibleCopies(processes int) uint64 { return max(8<<20, uint64(processes)*256<<10) }
+
+// noteCopying is for pages that the standby is about to be given afresh, as when their area is mapped again. It refuses once too
+// many of those were shared with other standbys.
+func (t *Standby) noteCopying(spans []precopy.Span) error {
+	if len(t.tree.all) == 1 || len(spans) == 0 {
+		return nil
+	}
+	pagemap, err := os.Open(procPath(t.pid, "pagemap"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pagemap.Close() }()
+	bytes := precopy.CountShared(pagemap, spans)
+	t.unshared += bytes
+	if all := t.tree.unshared.Add(int64(bytes)); uint64(all) > negligibleCopies(len(t.tree.all)) {
+		return refuse("its processes share over %d MiB that their standbys cannot", all>>20)
+	}
+	return nil
 }

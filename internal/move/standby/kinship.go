@@ -107,12 +107,10 @@ func (tree *StandbyTree) raise(b birth) (s shade, err error) {
 	if s.owner = tree.byID[b.Forker]; s.owner == nil || tree.byID[b.Parent] == nil {
 		return s, fmt.Errorf("the stream has a zombie %d that does not fit the tree", b.ID)
 	}
-	err = s.owner.do(func() (err error) {
-		if s.pid, _, err = s.owner.beget(b, unix.CLONE_VM); err != nil {
-			return err
-		}
-		return attach(s.pid)
-	})
+	if s.pid, _, err = tree.beget(b, unix.CLONE_VM); err != nil {
+		return s, err
+	}
+	err = s.owner.do(func() error { return attach(s.pid) })
 	if err == nil && b.Session == b.ID {
 		err = s.call(unix.SYS_SETSID)
 	}

@@ -94,6 +94,10 @@ type relative struct {
 
 func (r *relative) id() int { return r.kin.Place.ownID() }
 
+func (r *relative) descendsFrom(elder *relative) bool {
+	return r.parent != nil && (r.parent.pid == elder.pid || r.parent.descendsFrom(elder))
+}
+
 func (r *relative) String() string {
 	return fmt.Sprintf("process %d (%s)", r.id(), unix.ByteSliceToString(bytesOf(&r.kin.Name)))
 }

@@ -45,11 +45,11 @@ type SourceTree struct {
 	fileEvents fileEvents
 	ownCompany Company
 
-	// The rest is this round's. unborn are the processes that the target lacks.
-	frozen          bool
-	unborn, zombies []*relative
-	holders         fileHolders
-	sharedBytes     uint64
+	// The rest is this round's. found has every process, and unborn those that the target lacks.
+	frozen                 bool
+	found, unborn, zombies []*relative
+	holders                fileHolders
+	sharedBytes            uint64
 }
 
 // A processKey names a process for as long as it runs one program.
@@ -209,7 +209,7 @@ func (s *Source) isStill(r *relative) bool {
 // noteUnborn passes over a running process that is new since the last round, as most of those are gone by the next.
 func (tree *SourceTree) noteUnborn(found []*relative, unknown map[int]*relative) {
 	seen := make(map[processKey]bool, len(found))
-	tree.unborn, tree.zombies = nil, nil
+	tree.found, tree.unborn, tree.zombies = found, nil, nil
 	for _, r := range found {
 		seen[r.key()] = r.kin.isSteady()
 		switch {

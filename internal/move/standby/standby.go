@@ -54,6 +54,8 @@ type Standby struct {
 	// failure has left a child unfinished, at the time failedAt. The move goes on if its source soon ends.
 	failure  error
 	failedAt time.Time
+	// unshared counts the bytes of which it has had to be given its own copy.
+	unshared uint64
 	// hasLostChild says that a SIGCHLD of the mover's making may wait for it.
 	hasLostChild bool
 	// tids has the caller's id for each thread, by the thread's own.

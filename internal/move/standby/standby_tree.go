@@ -29,6 +29,8 @@ type StandbyTree struct {
 	byID    map[int]*Standby
 	ids     idChooser
 	objects targetObjects
+	// unshared adds up that of all.
+	unshared atomic.Int64
 	// looks bounds how many snapshots are taken at once, since each more takes a program to be loaded.
 	looks  chan struct{}
 	frozen bool
@@ -212,13 +214,17 @@ func (tree *StandbyTree) end(id int) error {
 	t.silenceAll()
 	err := t.do(t.kill)
 	tree.ids.release(t.founderID)
+	tree.unshared.Add(-int64(t.unshared))
 	t.close()
 	delete(tree.byID, id)
 	tree.all = slices.DeleteFunc(tree.all, func(other *Standby) bool { return other == t })
-	if err != nil || t.pid == 0 || t.parent.failure != nil { // The end of such a parent leaves it to the first process.
-		return err
+	if err == nil && t.parent.failure == nil {
+		err = t.parent.do(func() error { return t.parent.collect(t.parent.pid) })
 	}
-	return t.parent.do(func() error { return t.parent.collect(t.parent.pid, id) })
+	if err == nil && t.failure != nil { // It could not collect its own children, whom its end has left to the first process.
+		err = tree.root.collect(tree.root.pid)
+	}
+	return err
 }
 
 // kill takes children first, since the first process of a namespace waits for their tracers.
@@ -272,9 +278,14 @@ func (tree *StandbyTree) Discard() error {
 	return <-tree.outcome
 }
 
-// collect has a thread wait for a child that has ended, if the kernel has not collected that already.
-func (t *Standby) collect(tid, id int) error {
+// collect has a thread wait for all its process's children that have ended. It must not follow the making of the task's zombies.
+func (t *Standby) collect(tid int) error {
 	t.hasLostChild = true
-	t.stub.expect(anyOutcome, unix.SYS_WAIT4, uint64(id), 0, unix.WALL|unix.WNOHANG, 0)
-	return t.stub.run(tid)
+	for {
+		const anyChild = ^uint64(0)
+		id, err := t.stub.try(tid, unix.SYS_WAIT4, anyChild, 0, unix.WALL|unix.WNOHANG, 0)
+		if err != nil || id <= 0 {
+			return err
+		}
+	}
 }

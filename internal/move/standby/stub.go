@@ -220,12 +220,22 @@ func (s *stub) run(tid int) error {
 
 // call has a thread make one call, after those that have been added, and returns its result.
 func (s *stub) call(tid int, number uint64, args ...uint64) (uint64, error) {
+	result, err := s.callExpecting(anyResult, tid, number, args)
+	return uint64(result), err
+}
+
+// try is call for one that may fail. It returns an error's number as a negative result.
+func (s *stub) try(tid int, number uint64, args ...uint64) (int64, error) {
+	return s.callExpecting(anyOutcome, tid, number, args)
+}
+
+func (s *stub) callExpecting(expected, tid int, number uint64, args []uint64) (int64, error) {
 	at := len(s.list)
-	s.add(number, args...)
+	s.expect(expected, number, args...)
 	if err := s.run(tid); err != nil {
 		return 0, err
 	}
-	return uint64(s.list[:at+1][at].result), nil
+	return s.list[:at+1][at].result, nil
 }
 
 // exit ends a thread, which first forgets the addresses that the kernel would write to.

@@ -72,6 +72,7 @@ func TestATreeThatNoStandbysCanEqualIsRefused(t *testing.T) {
 		"own-host-name":    "only in the copy does process 2 share a namespace",
 		"own-ids":          "PID namespace of its own",
 		"divided-memory":   "that their standbys cannot",
+		"patched-file":     "that their standbys cannot",
 		"passing-obstacle": "userfaultfd",
 	} {
 		t.Run(kind, func(t *testing.T) {

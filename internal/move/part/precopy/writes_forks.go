@@ -1,6 +1,9 @@
 package precopy
 
-import "maps"
+import (
+	"maps"
+	"os"
+)
 
 // A copy that is forked from another's has that one's pages. Those that the two processes still share need not be sent, and so
 // stay shared between the copies.
@@ -75,4 +78,13 @@ func (u *userfault) peekMoved() set {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return setOf(u.moved...)
+}
+
+// CountShared returns how many bytes of some spans a process shares with others, given its file pagemap.
+func CountShared(file *os.File, spans []Span) (bytes uint64) {
+	for _, s := range spans {
+		_, sharable := pagemap{file}.frames(s)
+		bytes += uint64(sharable) * page
+	}
+	return bytes
 }

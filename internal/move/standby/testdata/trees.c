@@ -124,6 +124,15 @@ static void sessions(void) {
 		if (!(pid = fork())) become_orphan(), stay_in_place();
 		for (wait_for(pid);;) pause();
 	}
+	for (int is_subreaper = 0; is_subreaper < 2; is_subreaper++) { // Its session's leader is no near relative.
+		if (member()) continue;
+		prctl(PR_SET_CHILD_SUBREAPER, is_subreaper);
+		for (int depth = 0; depth < 2; depth++)
+			if (pid = fork()) wait_for(pid), abort();
+		setsid();
+		if (!(pid = fork())) become_orphan(), stay_in_place();
+		for (wait_for(pid);;) pause();
+	}
 	stay_in_place();
 }
 
@@ -282,6 +291,15 @@ static void divided_memory(void) {
 	memset(area + forked_size, 'c', forked_size), stay_in_place();
 }
 
+// The file's descriptor is still open, so each standby maps it again in the freeze.
+static void patched_file(void) {
+	int file = open("patched", O_RDWR | O_CREAT, 0600);
+	CHECK(!ftruncate(file, forked_size));
+	memset(mmap(0, forked_size, RW, MAP_PRIVATE, file, 0), 'a', forked_size);
+	if (!member()) stay_in_place();
+	stay_in_place();
+}
+
 // The child has only a part of it, and later none of its pages. The last is new at each question.
 static void shared_memory(void) {
 	long *counts = (long *)map(4 * page, MAP_SHARED, 0), *second = counts + page / 8, *dropped = counts + 2 * page / 8, *fresh = 0;
@@ -337,13 +355,15 @@ static void one_memory(void) { clone_with(CLONE_VM); }
 static void own_host_name(void) { clone_with(CLONE_NEWUTS); }
 static void own_ids(void) { clone_with(CLONE_NEWPID); }
 
-// The child has something that is not carried, until the second question.
+// A child has something that is not carried, and a child of its own. Both end at the second question.
 static void passing_obstacle(void) {
 	int pid = member();
 	if (!pid) {
-		CHECK(syscall(SYS_userfaultfd, 1) >= 0);
-		stay_in_place();
+		if (!(pid = fork())) stay_in_place();
+		CHECK(syscall(SYS_userfaultfd, 1) >= 0 && write(answers_out, "", 1) == 1);
+		wait_for(pid), _exit(0);
 	}
+	CHECK(read(answers_in, &(char){0}, 1) == 1);
 	FOR_EACH_QUESTION if (count == 2) close(members[--member_count]), wait_for(pid);
 }
 
@@ -370,6 +390,7 @@ int main(int argc, char **argv) {
 	KIND(forked_memory);
 	KIND(siblings_memory);
 	KIND(divided_memory);
+	KIND(patched_file);
 	KIND(successors);
 	KIND(shared_memory);
 	KIND(segments);
