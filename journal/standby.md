@@ -1,6 +1,6 @@
 # A standby on the target
 
-**State: the first engine for containers of one process. `PERCH_ENGINE=criu` turns it off.** "How it is wired in" has that design and its figures. [separate-machines.md](separate-machines.md) has its drains between machines.
+**State: the first engine for containers. [standby-trees.md](standby-trees.md) has those of several processes. `PERCH_ENGINE=criu` turns it off.** "How it is wired in" has that design and its figures. [separate-machines.md](separate-machines.md) has its drains between machines.
 
 ## The problem
 

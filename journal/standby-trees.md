@@ -1,0 +1,48 @@
+# Standbys for a tree of processes
+
+**The problem.** The standby took only containers of one process. A shell as the entrypoint, nginx, gunicorn, Apache and PostgreSQL all went to CRIU, and so did every server that is not root's on a host without `CAP_SYS_RESOURCE`, where CRIU refuses it. [standby.md](standby.md) has the engine.
+
+## The design
+
+**Each process has its own `Source`, `Standby`, stream and tracer.** So every kind stayed as it was written for one process.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How processes wait for each other | A round has stages. All processes go through one at once, and the tree's own kinds run between two. | Each process waiting for just what it needs. Their frames share one link, so every such wait could block the frame that would end it. |
+| The link | Frames, only while several processes are at work. A lone process writes to the link as before. | Always frames. That adds a copy and a hand-over between threads to the commonest freeze. |
+| Who traces a child | A thread of its own. The child is forked untraced, waits in `poll`, and is attached. | One tracer for all, which would make the target's half of the freeze serial. |
+| A child that ends, runs another program, or gets another parent or session | Its standby and all below it are ended, and made again. | Following each change. No call can change a parent or a session. |
+| A child that fails in a running round | It is tried again, and refuses the move only if the same run of the same program still fails after 200 ms. | Refusing at once. A child that is ending is read torn, so a shell's loop would fall back at random. |
+| A child that is new since the last round | It waits a round. | Building it at once. Most are gone by then, and each costs a stop. |
+| Stopping | A generation at a time, and again if any process has ended meanwhile. | All at once. A parent in `vfork` stops only when its child has gone on. |
+
+**Forked memory.** A child that still runs its parent's program is a fork of its parent's standby, made after that has this round's pages. A page whose frame is the same in both sources is then not sent. That needs no check of writes: a frame that two processes share has not changed since their fork, which came before the parent's scan.
+
+| Option | Verdict |
+|---|---|
+| Send every page, and let the target skip those that it has | Not built. Eight workers of a preloaded 1 GiB would send 9. |
+| Always fork from the parent | It loses all that only siblings share, as when the parent has rewritten its heap or has ended. |
+| **Fork from the parent or from the eldest sibling, whichever shares more** | Chosen. A sibling forks with `CLONE_PARENT`. |
+| Give each page to whoever shares it, as CRIU's pools do | Not built. A tree that needs it, by over 8 MiB, is refused and goes to CRIU. |
+
+Any other child is cloned with `CLONE_VM`, which costs nothing however large its parent is, and runs `execve`.
+
+**Sessions and groups.** A stand-in with a dead leader's id begins its session or group, and ends. An orphan whose session lives elsewhere is made there by a middle process, whose end leaves it to its reaper. Groups and zombies wait for the freeze. A child is made by the thread whose child it is, so `__WNOTHREAD` and the signal at a parent's death keep their meaning. The namespace's next id is carried too, or a shell would soon see the ids of its ended children again.
+
+**Open files.** One process makes each, and the mover hands it to the others over a socket pair, since `pidfd_getfd` in a container would need `CAP_SYS_PTRACE`. Ends of one pipe or socket pair have one maker, so no type of file knows of trees. Handing over waits for the freeze, so the rounds cannot leave two standbys with one connection.
+
+**Shared memory.** The mover makes each object once, and the standbys map it in the rounds. The first standby allocates its pages, so that they count against the container's limit. Changes are found by hashing, in the freeze too.
+
+**The witness** compares each process as before, now with its children and zombies. Each snapshot also lists the objects that it has met, and both ends work out from those lists which processes share what.
+
+## Wrong guesses, and what tests found
+
+- The first process that has an end of a socket pair is not always its maker, and `SO_PEERCRED` tells. The witness refused that.
+- This kernel sets bit 34 of a fork's memory flags if the forker's real user is not root. What it means is not known, so it is not declared. A child is forked by a thread with like credentials, and a non-root daemon whose parent has ended is refused.
+- A standby that had failed could not collect its children, which stayed as zombies of the first process. An independent test met that in 5 of 45 moves, as refusals in the freeze.
+- The same test found a tree that grew from 58 to 298 MiB. Its workers shared written pages of a file whose descriptor was still open, and the freeze maps such a file again in each process. The target now counts the shared pages that it copies, and refuses.
+- A parent loses the news that its child has been continued unless the standby is really stopped and continued. It now is, at its birth.
+
+## Not carried
+
+These go to CRIU: System V semaphores and queues; a child with its own namespace, or one that shares memory, a directory or a table of descriptors by `clone`; a child in a session that its parent has left, or whose leader is a zombie; a zombie that has dumped its core; a POSIX lock on a file that another process opened.
