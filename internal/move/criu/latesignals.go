@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +22,10 @@ type signalWatch struct {
 	processes []*watchedProcess
 	// departures are the standbys', whose watches on files are looked at too. One hears what its copy was made too late for.
 	departures departures
-	cancel     context.CancelFunc
-	ended      chan struct{}
+	// isSent says that the last rounds are over. Until then those report a change to watched files themselves, with its reason.
+	isSent atomic.Bool
+	cancel context.CancelFunc
+	ended  chan struct{}
 }
 
 type watchedProcess struct {
@@ -71,7 +74,7 @@ func (w *signalWatch) await(ctx context.Context) bool {
 	const restPerProcess, ageShare = 250 * time.Microsecond, 1000
 	rest := max(time.Millisecond, time.Duration(len(w.processes))*restPerProcess)
 	for began := time.Now(); wait.For(ctx, rest+time.Since(began)/ageShare); {
-		if len(w.late()) > 0 || w.departures.haveFileEvents() {
+		if len(w.late()) > 0 || w.isSent.Load() && w.departures.haveFileEvents() {
 			return true
 		}
 	}

@@ -183,6 +183,9 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	if err := p.departures[0].options.Company.Check(); err != nil {
 		return mover.Fallback(err)
 	}
+	if p.signals != nil {
+		p.signals.isSent.Store(true)
+	}
 	if p.departures.haveFileEvents() { // The files that were sent may have that change, and the copy would never hear of it.
 		return mover.Obstacle{Reason: "files that the task watches changed while it was frozen", Remedy: "try again", Passing: true}
 	}

@@ -378,7 +378,9 @@ func (tree *StandbyTree) beget(b birth, flags uint64) (pid, parentTID int, err e
 		if err := (shade{parent, parent.pid}).call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1); err != nil {
 			return 0, 0, err
 		}
-		defer func() { err = cmp.Or(err, shade{parent, parent.pid}.call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 0)) }()
+		defer func() {
+			err = cmp.Or(err, shade{parent, parent.pid}.call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 0))
+		}()
 	}
 	err = forker.do(func() (err error) {
 		pid, parentTID, err = forker.beget(b, flags)
