@@ -22,6 +22,8 @@ contents:
   - {src: etc/*.yaml, dst: /usr/share/perch/etc/}
   - {src: systemd/*.service, dst: /lib/systemd/system/}
   - {src: systemd/perch.slice, dst: /lib/systemd/system/}
+  - {src: systemd/scopes.conf, dst: /lib/systemd/system/libpod-.scope.d/perch.conf}
+  - {src: systemd/scopes.conf, dst: /lib/systemd/system/cri-containerd-.scope.d/perch.conf}
   - {src: systemd/namespaces.conf, dst: /usr/share/perch/}
   - {src: sysctl.conf, dst: /usr/lib/sysctl.d/10-perch.conf}
   - {src: perch.bash, dst: /usr/share/bash-completion/completions/perch}

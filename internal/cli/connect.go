@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,12 +16,13 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/records"
 )
 
 func (a *app) namedCluster() string { return cmp.Or(a.clusterDir, os.Getenv("PERCH_CLUSTER")) }
 
-// loadCluster reads the cluster that the flag or the environment names, or else
-// the local one.
+// loadCluster reads the cluster that the flag or the environment names, or else the one of `perch up`, or else the one that
+// this machine belongs to.
 func (a *app) loadCluster() (*cluster.Cluster, error) {
 	dir := a.namedCluster()
 	if dir == "" {
@@ -28,12 +30,21 @@ func (a *app) loadCluster() (*cluster.Cluster, error) {
 		if err == nil {
 			_, err = home.Owner()
 		}
+		if err != nil && belongsToCluster() {
+			return cluster.Load(records.PackagedCluster)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: start one with `perch up`, or name a cluster with --cluster", err)
 		}
 		dir = home.ClusterDir()
 	}
 	return cluster.Load(dir)
+}
+
+// belongsToCluster is false while the directory is as the package has made it, and for a user who may not look inside.
+func belongsToCluster() bool {
+	_, err := os.Stat(filepath.Join(records.PackagedCluster, "cluster.yaml"))
+	return err == nil
 }
 
 // A session is a command's connection to the store.

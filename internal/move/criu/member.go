@@ -69,8 +69,8 @@ type member struct {
 func (m *member) survey(ctx context.Context, ownBundles string) error {
 	state, err := m.runtime.State(ctx, m.ID)
 	switch {
-	case err != nil && m.record == nil:
-		return fmt.Errorf("runc does not know the task's container, and no runtime has started one through perch-runc: %w", err)
+	case isUnknownToRunc(err) && m.record == nil: // as under crun
+		return errUnwrapped
 	case err != nil:
 		return err
 	case state.Status != "running":

@@ -13,14 +13,13 @@ import (
 	"github.com/containernetworking/cni/pkg/skel"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/version"
 )
 
 // NetavarkName is the one by which the perch binary becomes a plugin of netavark, which Podman 5 has in the place of CNI.
 const NetavarkName = "perch-netavark"
-
-// usualCluster spares `podman network create` an option.
-const usualCluster = "/etc/perch/cluster"
 
 // CalledByNetavark reports whether this process was started as that plugin.
 func CalledByNetavark() bool { return filepath.Base(os.Args[0]) == NetavarkName }
@@ -37,6 +36,9 @@ func Netavark(args []string, in io.Reader, out io.Writer) (code int) {
 	return code
 }
 
+var errPublished = errors.New("a task's ports cannot be published on its host, which it may leave; " +
+	"drop --publish, and reach the task at its own address or through a gateway")
+
 func netavark(args []string, in *json.Decoder) (any, error) {
 	switch {
 	case len(args) == 1 && args[0] == "info":
@@ -47,9 +49,10 @@ func netavark(args []string, in *json.Decoder) (any, error) {
 		return nil, errors.New("usage: " + NetavarkName + " info | create | setup NAMESPACE | teardown NAMESPACE")
 	}
 	var request struct {
-		Container string  `json:"container_id"`
-		Name      string  `json:"container_name"`
-		Network   network `json:"network"`
+		Container string            `json:"container_id"`
+		Name      string            `json:"container_name"`
+		Network   network           `json:"network"`
+		Ports     []json.RawMessage `json:"port_mappings"`
 		Options   struct {
 			Device string   `json:"interface_name"`
 			IPs    []string `json:"static_ips"`
@@ -59,6 +62,12 @@ func netavark(args []string, in *json.Decoder) (any, error) {
 		return nil, fmt.Errorf("read the request: %w", err)
 	} else if request.Container == "" || request.Network.Name == "" || request.Options.Device == "" {
 		return nil, errors.New("the request must name a container, a network and an interface")
+	}
+	if args[0] == "setup" && len(request.Ports) > 0 {
+		// Release 0.6 started such containers, and those must still move.
+		if moving, err := transit.Machine.Admit(transit.Ref{Engine: transit.Podman, ID: request.Container}); moving == nil {
+			return nil, cmp.Or(err, errPublished)
+		}
 	}
 	// Podman gives a CNI plugin the container's name by this variable too.
 	c := &call{args: &skel.CmdArgs{ContainerID: request.Container, Netns: args[1], IfName: request.Options.Device, Args: "K8S_POD_NAME=" + request.Name}}
@@ -95,7 +104,7 @@ type network struct {
 
 // configure takes the options, which are the CNI plugin's keys.
 func (n network) configure(c *config) error {
-	c.Name, c.Cluster = n.Name, usualCluster
+	c.Name, c.Cluster = n.Name, records.PackagedCluster
 	keys := map[string]*string{"cluster": &c.Cluster, "namespaceDir": &c.NamespaceDir, "host": &c.Host, "taskName": &c.TaskName, "tenant": &c.Tenant, "spreadGroup": &c.SpreadGroup}
 	for key, value := range n.Options {
 		if keys[key] == nil {

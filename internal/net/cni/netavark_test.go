@@ -16,6 +16,7 @@ func TestNetavarksCallsAreAnswered(t *testing.T) {
 		{"create", `{"name": "perch", "subnets": [{"subnet": "10.0.0.0/8"}]}`, `{"error":"tasks' addresses`},
 		{"create", "null", `{"error":"the network has no name`},
 		{"setup /none", "{}", `{"error":"the request must name`},
+		{"setup /none", `{"container_id": "c", "network": {"name": "n"}, "network_options": {"interface_name": "eth0"}, "port_mappings": [{}]}`, `{"error":"a task's ports`},
 		{"teardown /none", "[", `{"error":"read the request`},
 		{"", "", `{"error":"usage`},
 	} {

@@ -91,8 +91,10 @@ func (m *Mover) checkNeeds(ctx context.Context, engine Engine, t mover.Task, nee
 	if err != nil {
 		return err
 	}
-	// The task's last stay may still have its names, until it arrives.
-	stayed := slices.ContainsFunc(notes, func(n *transit.Note) bool { return n.Task == t.ID && n.Stage == transit.Gone })
+	// The task's last stay may still have its names, and so has a move that is bringing it now.
+	stayed := slices.ContainsFunc(notes, func(n *transit.Note) bool {
+		return n.Task == t.ID && (n.Stage == transit.Gone || n.Stage == transit.Arriving)
+	})
 	listed := map[string][]string{}
 	for need := range slices.Chunk(needs, needSize) {
 		if int(need[0]&^present) >= len(kinds) {

@@ -135,7 +135,7 @@ func (m Tasks) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, busy f
 // Allocate creates a task, attaches a namespace to it, and waits until its packets flow. An empty host
 // means the first on this machine that takes the task.
 func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string, a netns.Attachment) (netns.Attachment, error) {
-	hosts, err := m.Hosts(host)
+	hosts, err := m.awaitHosts(ctx, host, startingAgent)
 	if err != nil {
 		return a, err
 	}
@@ -152,6 +152,9 @@ func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string,
 	}
 	for _, h := range hosts {
 		err = CallStore(keys, h.Agent, func(store *client.Client) error {
+			if err := m.releaseLost(ctx, store, a.Owner()); err != nil {
+				return err
+			}
 			group := client.TaskGroup{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name, Tenant: a.Tenant, SpreadGroup: a.SpreadGroup}
 			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}})
 			a.ID = created.First
@@ -174,6 +177,36 @@ func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string,
 		return a, errors.Join(err, m.Detach(ctx, keys, a))
 	}
 	return a, m.ForgetIntent(a)
+}
+
+// startingAgent is the directory that systemd keeps for as long as the packaged agent runs, or is about to.
+const startingAgent = "/run/perch-host"
+
+// startPatience leaves most of a CNI call's time for the rest of it.
+const startPatience = 20 * time.Second
+
+// awaitHosts is Hosts, but waits for an agent while a directory says that one is starting. At a boot, runtimes try only once.
+func (m Tasks) awaitHosts(ctx context.Context, host, starting string) ([]records.Host, error) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for {
+		hosts, err := m.Hosts(host)
+		if !errors.Is(err, records.ErrNoAgent) {
+			return hosts, err
+		}
+		if _, absent := os.Stat(starting); absent != nil || !wait.For(ctx, 50*time.Millisecond) {
+			return nil, err
+		}
+	}
+}
+
+// releaseLost deletes the task that a container had before its machine crashed, for which its runtime may have sent no DEL.
+// That task would keep the name which the container now asks for.
+func (m Tasks) releaseLost(ctx context.Context, store *client.Client, owner netns.Owner) error {
+	if owner == 0 {
+		return nil
+	}
+	return m.releaseOwned(ctx, store, "", func(t client.OwnedTask) bool { return t.Lost && netns.Owner(t.Owner) == owner })
 }
 
 // detachAbandoned undoes a container's ADDs that were killed. Their intents would pass for a later container's.

@@ -67,3 +67,28 @@ func TestNeitherAnEpochNorATokenGivesAnotherTenantsAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestANewTaskWaitsOnlyForAnAgentThatIsStarting(t *testing.T) {
+	machine, err := records.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, starting := On(machine), t.TempDir()
+	if _, err := m.awaitHosts(t.Context(), "", starting+"/absent"); !errors.Is(err, records.ErrNoAgent) {
+		t.Errorf("with no agent on its way it gave %v", err)
+	}
+	var asked atomic.Int32
+	agent, err := m.Serve(0x0a000001_1cfc, func(agentsock.Request) (reply agentsock.Reply) {
+		if asked.Add(1) > 2 {
+			reply.Host = "late"
+		}
+		return reply
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer agent.Close()
+	if hosts, err := m.awaitHosts(t.Context(), "", starting); err != nil || hosts[0].Host != "late" {
+		t.Errorf("it gave %v and %v", hosts, err)
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"perch.example/perch/internal/task/agentsock"
 )
 
+// PackagedCluster is the cluster's directory on a machine that has the package.
+const PackagedCluster = "/etc/perch/cluster"
+
 // ErrNoAgent says that no agent on this machine answers.
 var ErrNoAgent = errors.New("no agent on this machine takes namespaces; start `perch host` with --namespaces")
 
