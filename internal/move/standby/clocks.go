@@ -14,8 +14,8 @@ import (
 	"perch.example/perch/internal/base/spare"
 )
 
-// Clocks are readings of the clocks that differ between hosts.
-type Clocks struct{ Monotonic, Boot time.Duration }
+// Clocks are readings of the clocks that differ between hosts. Coarse is the monotonic one as of the host's last tick.
+type Clocks struct{ Monotonic, Boot, Coarse time.Duration }
 
 // readClocks returns what a process would read now.
 func readClocks(pid int) (Clocks, error) {
@@ -24,7 +24,7 @@ func readClocks(pid int) (Clocks, error) {
 		return Clocks{}, err
 	}
 	host, err := hostClocks()
-	return Clocks{host.Monotonic + offsets.Monotonic, host.Boot + offsets.Boot}, err
+	return Clocks{host.Monotonic + offsets.Monotonic, host.Boot + offsets.Boot, host.Coarse + offsets.Monotonic}, err
 }
 
 // hostClocks returns those of the first time namespace, which the kernel itself uses.
@@ -33,9 +33,12 @@ func hostClocks() (Clocks, error) {
 	if err != nil {
 		return Clocks{}, err
 	}
-	var monotonic, boot unix.Timespec
-	err = errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic), unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot))
-	return Clocks{time.Duration(monotonic.Nano()) - offsets.Monotonic, time.Duration(boot.Nano()) - offsets.Boot}, err
+	var monotonic, boot, coarse unix.Timespec
+	err = errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic), unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot),
+		unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &coarse))
+	return Clocks{
+		time.Duration(monotonic.Nano()) - offsets.Monotonic, time.Duration(boot.Nano()) - offsets.Boot, time.Duration(coarse.Nano()) - offsets.Monotonic,
+	}, err
 }
 
 func clockOffsets(pid int) (Clocks, error) {
@@ -48,7 +51,7 @@ func clockOffsets(pid int) (Clocks, error) {
 	}
 	var monotonic, boot unix.Timespec
 	_, err = fmt.Sscanf(string(text), "monotonic %d %d\nboottime %d %d", &monotonic.Sec, &monotonic.Nsec, &boot.Sec, &boot.Nsec)
-	return Clocks{time.Duration(monotonic.Nano()), time.Duration(boot.Nano())}, err
+	return Clocks{Monotonic: time.Duration(monotonic.Nano()), Boot: time.Duration(boot.Nano())}, err
 }
 
 // longestDelay bounds the harm of hosts whose times of day disagree.
@@ -62,7 +65,7 @@ func (id Identity) ClockOffsets() (string, error) {
 		return "", err
 	}
 	delay := min(max(time.Since(id.ReadAt), 0), longestDelay)
-	c := Clocks{id.Clocks.Monotonic + delay, id.Clocks.Boot + delay}
+	c := Clocks{Monotonic: id.Clocks.Monotonic + delay, Boot: id.Clocks.Boot + delay}
 	monotonic, boot := unix.NsecToTimespec(int64(c.Monotonic-host.Monotonic)), unix.NsecToTimespec(int64(c.Boot-host.Boot))
 	return fmt.Sprintf("monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boot.Sec, boot.Nsec), nil
 }
@@ -131,14 +134,24 @@ func (clockKind) receive(t *Standby) error {
 	if err := t.get(&frozen); err != nil {
 		return err
 	}
-	now, err := readClocks(t.pid)
-	if err != nil {
-		return err
+	return awaitClocks(t.pid, frozen)
+}
+
+// awaitClocks returns once a process can read no time that is before some readings. The coarse clock may need a tick more.
+func awaitClocks(pid int, least Clocks) error {
+	const shortestSleep = 100 * time.Microsecond
+	for {
+		now, err := readClocks(pid)
+		if err != nil {
+			return err
+		}
+		lag := max(least.Monotonic-now.Monotonic, least.Boot-now.Boot)
+		if max(lag, least.Coarse-now.Coarse) > longestClockWait {
+			return refuse("the standby's are %v behind", max(lag, least.Coarse-now.Coarse))
+		}
+		if lag <= 0 && now.Coarse >= least.Coarse {
+			return nil
+		}
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(max(lag, shortestSleep)))), nil) // The loop makes up for a short one.
 	}
-	lag := max(frozen.Monotonic-now.Monotonic, frozen.Boot-now.Boot)
-	if lag > longestClockWait {
-		return refuse("the standby's are %v behind", lag)
-	}
-	time.Sleep(lag)
-	return nil
 }
