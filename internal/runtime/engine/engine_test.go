@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -186,5 +188,21 @@ func TestANamespaceOfOursIsDetachedThoughItWasNeverUsed(t *testing.T) {
 	must(0, m.Machine.Rewrite(netns.Attachment{ID: n.Task, Token: "own", Namespace: n.Namespace}))
 	if must(0, m.removeNamespace(t.Context(), n)); !f.detached {
 		t.Error("its record was left behind")
+	}
+}
+
+func TestAnArrivalThatIsSlowToGoDoesNotPassForAnothersContainer(t *testing.T) {
+	for stage, isLeftover := range map[transit.Stage]bool{transit.Gone: true, transit.Resident: false} {
+		f := &fake{down: errors.New("the runtime is slow")}
+		m := newTestMover(t, f)
+		earlier := &transit.Note{
+			Token: "t", Task: 1, Machine: m.Machine.Dir(), Stage: stage, Containers: []transit.Container{{Ref: transit.Ref{Engine: transit.Podman, ID: "ab"}}},
+		}
+		must(0, m.notes.Save(earlier))
+		preface := mark + string(must(json.Marshal(parcel[json.RawMessage]{Note: earlier}))) + "\n"
+		err := m.PrepareRestore(t.Context(), mover.Task{ID: 1, NetNS: os.Stdin}, strings.NewReader(preface))
+		if errors.Is(err, f.down) != isLeftover { // Only its removal calls the runtime.
+			t.Errorf("beside containers that are %s, it gave %v", stage, err)
+		}
 	}
 }

@@ -283,7 +283,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	line, err := head.ReadBytes('\n')
 	if err := cmp.Or(err, json.Unmarshal(line, &p), p.Note.Check()); err != nil {
 		return fmt.Errorf("read the containers' records: %w", err)
-	} else if t.NetNS != nil && p.Note.Engine() != transit.Kubelet {
+	} else if t.NetNS != nil && p.Note.Engine() != transit.Kubelet && !m.hasLeftovers(t) {
 		return errors.New("another container has the task's address on the target")
 	}
 	if err := m.inTurn(ctx, t.ID, pullPatience, func(ctx context.Context, turn *turn) error { return m.admit(ctx, turn, t, p) }); err != nil {
@@ -325,6 +325,12 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 		}
 		return engine.Import(ctx, n, p.Records, func() error { return m.notes.Save(n) })
 	})
+}
+
+// hasLeftovers reports whether a slow runtime has yet to remove an earlier arrival of a task, whose namespace still has its address.
+func (m *Mover) hasLeftovers(t mover.Task) bool {
+	all, _ := m.ownNotes() // clearEarlier reports the failure.
+	return slices.ContainsFunc(all, func(n *transit.Note) bool { return n.Task == t.ID && n.Stage == transit.Gone })
 }
 
 // clearEarlier removes what is left of an arriving task's last stay. That it arrives shows that it has run elsewhere since.
