@@ -19,6 +19,7 @@ func TestCNIDeletesTheTasksThatWereLostWithItsMachine(t *testing.T) {
 	r, other := s.containerRuntime(0), s.containerRuntime(0)
 	other.network.Name = "other"
 	early, deleted, collected, valid, restarted := r.add("early"), r.add("deleted"), r.add("collected"), r.add("valid"), r.add("restarted")
+	r.add("returned")
 	foreign, elsewhere := other.add("collected"), s.containerRuntime(1).add("collected")
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[1].Name}))
 
@@ -31,10 +32,11 @@ func TestCNIDeletesTheTasksThatWereLostWithItsMachine(t *testing.T) {
 	r.del(early) // before the agent is back, so its task is not lost yet
 	s.startHost(0)
 	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: restarted.id}))
+	returned := r.add("returned") // with no DEL, as Podman does after a crash
 	r.del(deleted)
 	r.del(restarted)
 	s.check(s.containerRuntime(0).GCNetworkList(s.ctx, r.network, &libcni.GCArgs{
-		ValidAttachments: []types.GCAttachment{{ContainerID: "valid", IfName: "eth0"}},
+		ValidAttachments: []types.GCAttachment{{ContainerID: "valid", IfName: "eth0"}, {ContainerID: "returned", IfName: "eth0"}},
 	}))
 
 	var left []addr.ID
@@ -42,7 +44,7 @@ func TestCNIDeletesTheTasksThatWereLostWithItsMachine(t *testing.T) {
 		s.check(err)
 		left = append(left, task.ID)
 	}
-	if want := []addr.ID{valid.id, restarted.id, foreign.id, elsewhere.id}; !slices.Equal(left, want) {
+	if want := []addr.ID{valid.id, restarted.id, foreign.id, elsewhere.id, returned.id}; !slices.Equal(left, want) {
 		t.Errorf("%v are left, want %v; DEL was for %v and %v, and GC for %v", left, want, early.id, deleted.id, collected.id)
 	}
 }
