@@ -20,7 +20,7 @@ var posixTimerTable = table{
 		ignored("it_overrun_last", "No call can set it, so CRIU loses it too, and a refusal would save nothing. It is a listed bug."),
 		carried("it it_overrun", "They have the deadline, by the host's clock or the process's, and the ticks that have been counted since."),
 		ignored("it_signal_seq it_sigqueue_seq it_requeue_pending it_sig_periodic", "They tell the kernel whether a queued signal is stale."),
-		ignored("it_signal kclock", "They follow from the process and from it_clock."),
+		ignored("it_signal kclock it_pid_type", "They follow from the process, from it_clock and from it_sigev_notify."),
 	},
 }
 
