@@ -145,14 +145,9 @@ The tables resolve against Debian's 6.12.117. In a guest of it under emulation, 
 
 Linux 6.19 to 7.1 were not tried.
 
-**Between 6.12 and 7.3 no process will be equal yet,** by reading those lists:
+**Between series,** flags are compared by their meaning, and jiffies as times. See [hosts-differ.md](hosts-differ.md).
 
-- The vDSO's digest differs, as it should until the vDSO is carried.
-- `icsk_rto_max` is only in 7.3, and is not zero. It and the other times count jiffies, so they also need scaling by `CONFIG_HZ`.
-- The flags of `thread_info` and some of `mm_struct` were numbered anew. They are compared by number, and should be by meaning.
-- `SO_PASSCRED` and its like moved from `socket` to `sock`, a file's owner has a `cred` in place of two ids, and a POSIX timer's members changed.
-
-**Linux 6.8** was not tried. It needs `file_lock`'s members under their names from before `file_lock_core` (6.9), and `f_owner` embedded in the file, with `f_version` declared.
+**Linux 6.8** was not tried, since no suite of Debian has it. It needs `file_lock`'s members under their names from before `file_lock_core` (6.9), and `f_owner` embedded in the file, with `f_version` declared.
 `signal_struct.posix_timers` is a `list_head` there, which the walk already takes. Then run the tests, and declare whatever else they show.
 
 ## Not done

@@ -82,7 +82,7 @@ The vDSOs of Debian's cloud kernels were taken from their packages and compared 
 | 6.1.0-60 and 6.1.0-61 | Only the notes |
 | 6.1.0-47 and 6.1.0-60 | The notes, the code and the symbols |
 
-So the notes no longer count, which should let a drain for a small update use standbys. No move between two kernels has been run. For other code the standby would need the old vDSO as plain memory, with a jump at each entry, and the witness would have to be told of that. It is not built.
+So the notes no longer count, which should let a drain for a small update use standbys. No move between two kernels has been run. For other code the standby would need the old vDSO as plain memory, with a jump at each entry, and the witness would have to be told of that. [It now has](hosts-differ.md).
 
 ## What the benchmark's servers needed
 

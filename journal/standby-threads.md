@@ -84,7 +84,7 @@ An independent test found by disassembly that, in a time namespace, the vDSO add
 
 Single steps were not used, since a tracer that died after one would leave a `SIGTRAP` to kill the task. A burst ends at the start of any system call, which is taken back. The first version did that under the task's seccomp filter, which failed the cancelled call; a test showed it, and the filter is now suspended. A tracer that dies in the microseconds between taking a call back and letting it go can still cause that.
 
-A thread whose handler has interrupted the vDSO is not found, since that would take a search of every thread's stack. It is on the list of open bugs.
+A thread whose handler has interrupted the vDSO is found by [a search of its stack](bugs/clock-read-under-a-handler.md).
 
 ## Pages
 

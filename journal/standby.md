@@ -38,7 +38,7 @@ All are rows of `TestEachKindIsCarriedOrRefused`.
 
 **Clocks.** A time namespace's offsets are fixed before its first process, so the preface carries the source's clocks, and the time of day by which the target corrects them for its delay. The last round carries the clocks as of the stop, and the target waits until it has passed them, or refuses beyond 100 ms. Every test's task has clocks that are 1,000 hours from its host's.
 
-**The vDSO** must have the same bytes and layout, or the move is refused. So a drain for a new kernel still uses CRIU.
+**The vDSO** at first had to have the same bytes and layout. [Another is now carried](hosts-differ.md).
 
 ## Figures
 

@@ -1,0 +1,75 @@
+# Hosts differ
+
+**The problem.** The usual reason for a drain is a new kernel, and that is just where the standby gave up. Any other vDSO was refused, and no process was equal between two series.
+On a cluster with Linux 6.18 and 7.3, each such move made two vain attempts, and then took CRIU's freeze. No standby had run on a stock host.
+
+No time on this page is a measure of speed: the guests of `tests/stock` are emulated, on cores that had other work.
+
+## Another vDSO
+
+A process keeps the addresses of its vDSO's functions, in the C library and in Go's runtime, and unwinders read its headers.
+
+| Option | Verdict |
+|---|---|
+| Run the old code against the new kernel's data | Wrong. That layout changes between series; the prototype's redis crashed so. |
+| Rewrite the process's pointers | It would have to find them all. That is a guess. |
+| Replace each function by a system call | Right, but a reading of the clock would take several times as long, for good. |
+| **Keep the old image as plain memory, with a jump at each function** | Chosen. CRIU does the like. |
+
+- **Each change of kernel adds one former vDSO,** of 12 KiB, with two jumps for each call. To reuse the first would take a mark in the task's memory, and trust in it. As it is, a later move by either engine sees ordinary memory.
+- **CRIU marks the header** of a vDSO that it has added, and its next dump drops any memory with that mark. So the mark is carried while the kernel stays the same, and is taken out of a former vDSO.
+- **The kernel's image is compared, not the task's,** since movers write into that. The source's mover sends its own.
+- **`getrandom` becomes a system call.** Its state in the process is opaque, and older kernels lack the function. Functions that read no data of the kernel's keep their old code where the target lacks them. Any other that it lacks is refused.
+- **A thread can be stopped at a system call in the vDSO.** After a clock's call only a return follows. After `getrandom`'s the old data is read, so that freeze is refused.
+- **The witness stays whole.** It is told the exact areas that must be missing and extra, and each must be there. So a source that maps something at the new vDSO's address is refused.
+
+glibc 2.41, which Debian 13 has, keeps the state of `getrandom` in droppable memory. The standby did not carry that flag, and now does.
+
+## Comparing two series
+
+Members were already matched by name. These were found by listing both kernels' members, by comparing the headers of 6.12.117 and 7.3.11, and by moves.
+
+| Difference | What was done |
+|---|---|
+| A thread's flags were numbered anew. Bit 16 is `TIF_NOTSC` in one and `TIF_SSBD` in the other. | **It could have hidden a difference.** Flags are compared by meaning. A bit of no known meaning matches only under the same numbering. |
+| A socket's likewise: bit 3 is `SOCK_PASSCRED` or `SOCK_SUPPORT_ZC`. Three of them moved into the `sock`. | The same. **A wrong guess** read those three from every socket, but in TCP's they overlay `sk_txrehash`. |
+| Timeouts count jiffies | **It could have hidden a difference,** between kernels of 250 and 1,000 Hz. They are compared in nanoseconds. Only 250 Hz was run. |
+| `icsk_rto_max` is new | It must be the old constant. |
+| `uclamp_req` depends on the kernel's configuration | Only a bound that was chosen counts. |
+| `snd_cwnd_clamp` has a new default | Declared. No call sets it. |
+| The counts of batched TLB flushes were renamed | Declared. They would have differed after any reclaim, on one kernel too. |
+| The engine had its own list of passing flags of memory, for 6.18 and later | It now takes the tables'. On 6.12 a process that had read an unwritten huge page would have been refused. |
+
+The flags of areas, files, locks, signals and Internet sockets have kept their numbers, but for some that are refused anyway.
+
+## Before the freeze
+
+A missing AppArmor profile hung a restore for 30 s, and another layout of io_uring aborted one. Both are now hashes among the processor's features, which the dry run and the move already compare, and which 0.6 passes over. The dry run leaves out the profiles that a runtime loads when it needs them.
+A target without randomized addresses is refused too. It would put new mappings right below a stack that has moved there. That was reasoned, and not seen.
+
+On other processors than x86-64, the state that takes calls in a restored process is looked for in the running task.
+
+## Clocks
+
+The coarse clock lags by up to a tick, and hosts tick at different moments, so it could go back. The standby now waits for it. That costs nothing on one machine, and at most a tick between two.
+
+**`CLOCK_MONOTONIC_RAW` still jumps.** A time namespace has one offset for it and for the monotonic clock, and the two drift apart by what NTP slews: 52 s in a month, at 20 ppm.
+
+| Option | Why not |
+|---|---|
+| Choose the offset so that neither goes back | The monotonic clock, which every program uses, would jump ahead by that much, and end every timeout. |
+| Refuse a target with another drift | Nearly every pair of hosts has one, and nothing shows which tasks read that clock. |
+| Add a correction in a former vDSO | It misses direct system calls, and each program that the task starts later. One jump would become a lasting disagreement within the task. |
+
+So it needs a third offset in Linux.
+
+## A newcomer's first steps
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How a container waits for a starting agent | ADD waits, while the unit's runtime directory is there | `Type=notify`. An agent waits for its store without limit, and would hold up the boot and every runtime behind it. |
+| A named container after a crash | ADD deletes the lost task of the same container, as the missing DEL would have | Restarting that task. The container is new, and the store must not take it for the old one. |
+| The order at a shutdown | A drop-in for the runtimes' scopes | `Before=machine.slice`, which can make a cycle at the boot |
+| Published ports | Refused, but for a container that is moving | |
+
+On a slow target, a move's second attempt met the first one's container, which the runtime had not removed within 5 s, and failed as "another container has the task's address". It now removes that first.
