@@ -94,9 +94,13 @@ On real processes and three busy cores, with one replica dead, a task was create
 | One's uptime jumps by 2 s | 0.5 to 0.9 s |
 | Both reboot, one with an old disk | 0.4 to 0.9 s |
 
-A healthy store sends nothing more. There is one new wait: a member dies, an outsider returns, and over half of the witnesses are gone too. A vouch ends that, and loses nothing.
+A healthy store sends nothing more. There is one new wait: a member dies, an outsider returns, and over half of the witnesses are gone too. A vouch ends that, and loses nothing unless they were only cut off, and a member later has an old disk.
 
 `one-dead-and-one-rebooted` and `one-dead-and-one-clock-that-jumps` still fail, since their second fault follows the first within half a second, before there is a pin.
+
+## When every router has died
+
+Moves are refused, since they would stall connections. One fresh router at a new address is enough for them to go on, with no other step (`holds-moves-resume-with-one-fresh-router`). Nothing had to be built.
 
 ## What no pin can do
 

@@ -247,7 +247,7 @@ func TestAPinWithNoWitnessLeftWaitsForAMemberOrAVouch(t *testing.T) {
 		routers[1].restart()
 		start(absent...)
 		w.wantNoCommit()
-		absent[0].wantWaiting("pinned", members[1].address.String(), "loses nothing")
+		absent[0].wantWaiting("pinned", members[1].address.String(), "vouch")
 		if vouch {
 			must(t, absent[0].Vouch(w.now))
 		} else {

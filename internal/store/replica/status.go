@@ -154,7 +154,7 @@ func (c *Core) waiting() string {
 		return "the replicas are copying the best log"
 	case v.heldBack() != nil:
 		return fmt.Sprintf("commits were pinned to %s, and the routers that witnessed it are silent or have restarted; "+
-			"waiting for them or for %s; or vouch, which loses nothing here", list(v.best.pin.Members), list(v.heldBack()))
+			"waiting for them or for %s; vouch only if those routers are gone for good", list(v.best.pin.Members), list(v.heldBack()))
 	case v.viable():
 		return "electing a leader"
 	case obstacle != "":
