@@ -226,8 +226,8 @@ func (p *Pipeline) departureOf(tree *Tree) *standbyDeparture {
 	panic("criu: no departure has the tree " + tree.Name)
 }
 
-// stop lets the task run on for a moment whenever it is caught with unread events of files, or in the midst of SQLite's use of a
-// file's numbers.
+// stop lets the task run on for a moment whenever it is caught with unread events of files or with a JVM's child, or in the midst of
+// SQLite's use of a file's numbers.
 func (d *standbyDeparture) stop(tree *Tree) error {
 	const tries, pause = 50, 200 * time.Microsecond
 	for try := 1; ; try++ {
@@ -237,12 +237,12 @@ func (d *standbyDeparture) stop(tree *Tree) error {
 		if err := tree.settleAs(d.source.Stopped()); err != nil {
 			return err
 		}
-		var err error
-		if tree.databases != nil {
+		err := checkNoJavaChild(0)(*tree)
+		if err == nil && tree.databases != nil {
 			err = tree.databases.update(*tree, true)
 		}
-		_, unconnected := errors.AsType[mover.Obstacle](err)
-		if try == tries || !unconnected && !errors.Is(err, sqlite.ErrBusy) && !d.source.AwaitsFileEvents() {
+		_, mayPass := errors.AsType[mover.Obstacle](err)
+		if try == tries || !mayPass && !errors.Is(err, sqlite.ErrBusy) && !d.source.AwaitsFileEvents() {
 			return err
 		}
 		d.source.Thaw()
