@@ -41,6 +41,8 @@ Any other child is cloned with `CLONE_VM`, which costs nothing however large its
 - This kernel sets bit 34 of a fork's memory flags if the forker's real user is not root. What it means is not known, so it is not declared. A child is forked by a thread with like credentials, and a non-root daemon whose parent has ended is refused.
 - A standby that had failed could not collect its children, which stayed as zombies of the first process. An independent test met that in 5 of 45 moves, as refusals in the freeze.
 - The same test found a tree that grew from 58 to 298 MiB. Its workers shared written pages of a file whose descriptor was still open, and the freeze maps such a file again in each process. The target now counts the shared pages that it copies, and refuses.
+- **A wrong answer, which an independent test found.** The check for a JVM's child ran only in CRIU's stop, so a standby moved one that was under 5 s old, and the JVM could no longer end it (`standby-moves-a-jvms-young-child`).
+- gunicorn turns `O_NONBLOCK` on and off for each request. A connection that was made ahead took its flags from a later reading than its version, and so could be wrong in the freeze.
 - A parent loses the news that its child has been continued unless the standby is really stopped and continued. It now is, at its birth.
 
 ## Not carried

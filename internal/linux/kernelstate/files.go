@@ -11,6 +11,8 @@ type File struct {
 	// Address is that of the open file, in this kernel.
 	Address     uint64
 	CloseOnExec bool
+	// Flags are those that its version has, which a running process may since have changed and changed back.
+	Flags uint64
 
 	entry          int
 	isGiven, isTCP bool

@@ -17,7 +17,7 @@ type plan struct {
 		owned                                [len(ownedMembers)]place
 	}
 	vma  struct{ start, end, flags, file place }
-	file struct{ inode, private, mode, sock place }
+	file struct{ inode, private, flags, mode, sock place }
 	fds  struct{ table, capacity, files, closeOnExec place }
 	item struct{ node, left, right, file, descriptor, events, data, ready place }
 
@@ -40,7 +40,7 @@ func newPlan(c *compiler) (*plan, error) {
 	for i, name := range ownedMembers {
 		p.task.owned[i] = task.member(name)
 	}
-	p.file.inode, p.file.private = file.member("f_inode"), file.member("private_data")
+	p.file.inode, p.file.private, p.file.flags = file.member("f_inode"), file.member("private_data"), file.member("f_flags")
 	p.file.mode, p.file.sock = s.of("inode").member("i_mode"), s.of("socket").member("sk")
 	p.fds.table, p.fds.capacity = s.of("files_struct").member("fdt"), fds.member("max_fds")
 	p.fds.files, p.fds.closeOnExec = fds.member("fd"), fds.member("close_on_exec")

@@ -119,7 +119,7 @@ func (p *plan) describeFiles(w *walker, files []*File, take func(*File, entry)) 
 			if f.isGiven || p.reopensGiven(w, f) {
 				l = p.given
 			}
-			w.descriptor = f
+			w.descriptor, f.Flags = f, w.value(f.Address, p.file.flags)
 			take(f, w.describe(Key{Class: Descriptor, Number: uint64(f.FD)}, l, f.Address))
 		}
 	}

@@ -29,7 +29,8 @@ type fileRecord struct {
 	// Name is the start of the name of an anonymous file, such as "[eventfd]".
 	Name [2]uint64 `kernel:"f_path.dentry.d_name.name>list_head:next"`
 
-	Opener opener
+	Opener  opener
+	Signals ownerRecord
 
 	EventFlags uint64 `kernel:"private_data>eventfd_ctx:flags"`
 	SignalMask uint64 `kernel:"private_data>signalfd_ctx:sigmask"`
@@ -79,8 +80,9 @@ type descriptor struct {
 	CloseOnExec  bool
 	File         openFile
 	// Owner is the user and group of a socket or a pipe, which would otherwise be root's. Firewalls match a socket's.
-	Owner  [2]uint64
-	Opener opener
+	Owner       [2]uint64
+	Opener      opener
+	SignalOwner signalOwner
 }
 
 // owner returns a descriptor's Owner. A file with a name keeps its own, and so does the runtime's stream.

@@ -59,6 +59,9 @@ func (k *descriptorReceiver) fill(t *Standby) error {
 
 func (k *descriptorReceiver) watch(t *Standby) error {
 	m := &k.message
+	if err := giveSignalOwners(t, m.Descriptors); err != nil {
+		return err
+	}
 	for _, fd := range m.Guests {
 		t.stub.add(unix.SYS_CLOSE, uint64(fd))
 	}

@@ -123,7 +123,7 @@ func (k *descriptorSender) readRunning(s *Source) (err error) {
 
 func (s *Source) claimOrRefuse(r *fileRecord) (openFile, error) {
 	file := s.claim(r)
-	if file == nil || r.Flags&unix.O_ASYNC != 0 {
+	if file == nil || r.Flags&unix.O_ASYNC != 0 && !r.mayBeAsync() {
 		name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // The name is only for people.
 		return nil, refuse("descriptor %d is %s, of a type or with a setting that is not carried", r.FD, name)
 	}
@@ -204,7 +204,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 			}
 		}
 		early, mayBeEarly := file.(earlyFile)
-		sent.isEarly = mayBeEarly && early.canBeEarly(r) && f.FD >= streamCount && f.Original == f.FD
+		sent.isEarly = mayBeEarly && early.canBeEarly(r) && f.FD >= streamCount && f.Original == f.FD && r.Signals.Identity == 0
 		if !sent.isEarly {
 			return nil
 		}
@@ -215,12 +215,12 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 	if s.frozen && r.isPipe() {
 		k.pipes = append(k.pipes, *r)
 	}
-	d := descriptor{FD: f.FD, Original: f.Original, Flags: r.Flags, Opener: r.Opener, CloseOnExec: f.CloseOnExec}
+	d := descriptor{FD: f.FD, Original: f.Original, Flags: f.Flags, Opener: r.Opener, CloseOnExec: f.CloseOnExec}
 	if f.Original == f.FD {
 		if err := file.read(s, r); err != nil {
 			return err
 		}
-		d.File, d.Owner = file, r.owner(file)
+		d.File, d.Owner, d.SignalOwner = file, r.owner(file), s.signalOwnerOf(r)
 		pollable, isPollable := file.(pollableFile)
 		sent.hasSameEvents = isPollable && pollable.hasSameEvents()
 	}

@@ -31,8 +31,8 @@ type parentRecord struct {
 type kinRecord struct {
 	Run   programRun
 	Place threadPlace
-	// Program and VDSO are the same in a process and its forks, until either runs another program.
-	Program      uint64 `kernel:"mm.exe_file"`
+	// Program and VDSO are the same in a process and its forks, until either runs another program. CRIU opens the file again in each.
+	Program      uint64 `kernel:"mm.exe_file.f_inode"`
 	VDSO         uint64 `kernel:"mm.context.vdso"`
 	ParentMemory uint64 `kernel:"real_parent.mm"`
 	// Identity is what a socket keeps of the process that made it.

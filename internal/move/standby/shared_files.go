@@ -179,7 +179,7 @@ func (k *descriptorSender) addGuests(s *Source) error {
 		if err != nil {
 			return inProcess(g.holder.relative.String(), inKind("descriptors", err))
 		}
-		d := descriptor{FD: g.fd, Original: g.fd, Flags: r.Flags, File: file, Owner: r.owner(file), Opener: r.Opener}
+		d := descriptor{FD: g.fd, Original: g.fd, Flags: r.Flags, File: file, Owner: r.owner(file), Opener: r.Opener, SignalOwner: s.signalOwnerOf(r)}
 		k.message.Descriptors, k.message.Guests = append(k.message.Descriptors, d), append(k.message.Guests, g.fd)
 		if r.FD = uint64(g.fd); r.isPipe() {
 			k.pipes = append(k.pipes, *r)

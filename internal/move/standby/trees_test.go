@@ -33,6 +33,7 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 		{"shared-files", root},
 		{"threads-children", nobody},
 		{"settings", root},
+		{"signalled-channel", nobody},
 		{"successors", nobody},
 		{"shared-memory", nobody},
 		{"segments", root},

@@ -220,6 +220,19 @@ static void shared_files(void) {
 	FOR_EACH_QUESTION CHECK(lseek(file, 0, SEEK_CUR) == 2 * count);
 }
 
+static volatile int io_signals;
+static void count_io_signal(int signal) { io_signals++; }
+
+// The first process hears of its child's messages by SIGIO, as nginx's does. One is left unread.
+static void signalled_channel(void) {
+	int pair[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair) && write(pair[1], "", 1) == 1);
+	if (!member()) FOR_EACH_QUESTION CHECK(write(pair[1], "", 1) == 1);
+	signal(SIGIO, count_io_signal);
+	CHECK(!fcntl(pair[0], F_SETFL, O_ASYNC) && !fcntl(pair[0], F_SETOWN, getpid()));
+	FOR_EACH_QUESTION CHECK(io_signals == count && read(pair[0], &(char){0}, 1) == 1);
+}
+
 static void *fork_and_wait(void *runs_again) {
 	stack_t stack = {malloc(16 * page), 0, 16 * page};
 	CHECK(!sigaltstack(&stack, 0));
@@ -391,6 +404,7 @@ int main(int argc, char **argv) {
 	KIND(siblings_memory);
 	KIND(divided_memory);
 	KIND(patched_file);
+	KIND(signalled_channel);
 	KIND(successors);
 	KIND(shared_memory);
 	KIND(segments);
