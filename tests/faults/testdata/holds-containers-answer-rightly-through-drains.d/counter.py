@@ -1,5 +1,5 @@
-"""A counter in an SQLite database, whose kind of journal is the argument."""
-import socket, sqlite3, sys, threading
+"""A counter in an SQLite database, whose kind of journal is the argument. With "-forked" after that, three processes serve it."""
+import os, socket, sqlite3, sys, threading
 
 
 def connect():
@@ -17,6 +17,10 @@ def serve(caller):
 
 
 lock, first = threading.Lock(), connect()
-first.executescript(f"pragma journal_mode={sys.argv[1]}; create table t(filling)")
+first.executescript(f"pragma journal_mode={sys.argv[1].removesuffix('-forked')}; create table t(filling)")
 listener = socket.create_server(("::", 7), family=socket.AF_INET6)
+if sys.argv[1].endswith("-forked"):
+    first.close()  # No connection may cross a fork.
+    os.fork() and os.fork()
+    first = connect()
 while True: threading.Thread(target=serve, args=(listener.accept()[0],)).start()
