@@ -25,3 +25,17 @@ This entry has the kinds that are now carried. [pinned-pages.md](pinned-pages.md
 | After a standby had fallen back, Podman's volume stayed on the target, and every later try was refused. | The sweep ran while the mover still had the volume's files open, and took it for another user. It showed in two of three moves of MinIO. | The sweep waits for the mover's Discard. |
 
 A source of 0.6 sends none of the first four facts, so its moves keep those bugs.
+
+## MariaDB's ring
+
+MariaDB reads and writes its files through an io_uring, for which the kernel adds threads to the process. One of them never ends.
+
+| Option | Verdict |
+|---|---|
+| End those threads, so that CRIU can dump the process | They block every signal, and the kernel refuses a tracer's change of their mask. It was dropped. |
+| **Let a standby leave them out** | Chosen. They have no state once every request has given its result, and the copy's kernel starts its own at need. |
+
+Only a thread of the program can finish a request, so a freeze that catches one lets the task run on, and stops it again. A ring that is never seen without one is refused before the copy.
+The kinds of request are read from the ring's slots, which are used again. So one that gives several results could go unseen, if the counters also agreed by chance.
+
+A standby carries contexts of AIO too. Only requests move a context's tail, so it makes as many polls of an eventfd, which end at once.

@@ -17,3 +17,6 @@ A JVM that has only inherited a child from a script moves, since no Java thread 
 
 **Cost.** A JVM that is never without a child moves only cold. The freeze lists the processes once more, and reads the list of areas of each process that has children.
 A handle of any other process, the JVM's own too, still goes stale: `move-changes-the-start-time-of-a-process`.
+
+**Tried since.** A standby's child is born anew as well. In an emulation on one machine, the saved time was found as exactly one word of a 48 MiB heap, and a JVM survived 54 corrections of it and of its time of boot.
+It was not built. Unlike a time in nanoseconds, this one is a round number of milliseconds, which a program's own record of the child's start may equal. The search reads the whole heap in the freeze, and has [Lucene's gap](move-closes-a-lucene-index.md).

@@ -67,6 +67,7 @@ var processChanges = []change{
 	{"I/O priority", "", `call(251, 1, 0, 2 << 13 | 6)`, ".ioprio"},
 	{"the OOM score", "", `open("/proc/self/oom_score_adj", "wb", 0).write(b"777")`, ".oom_score_adj"},
 	{"the core dump's filter", "", `open("/proc/self/coredump_filter", "wb", 0).write(b"0x5")`, "process.mm.flags"},
+	{"a context for AIO", "", `call(206, 1, ctypes.create_string_buffer(8))`, "mm.aio"},
 	{"set_mempolicy", "", `call(238, 1, struct.pack("Q", 1), 64)`, "thread[1].mempolicy"},
 	{"membarrier", "", `call(324, 16, 0, 0)`, ".membarrier_state"},
 	{"mlockall", "", `call(151, 2 | 4)`, "process.mm.def_flags"},

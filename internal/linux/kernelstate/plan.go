@@ -136,8 +136,8 @@ func (p *plan) writeThreads(w *walker, threads []uint64) {
 		w.memory.prefetch(batch, p.thread.size)
 		prefetchMembers(w, batch, p.task.ioContext, 16)
 	}, func(thread listed) {
-		const exiting = 4 // This is PF_EXITING. Such a thread runs no more of the program.
-		if w.value(thread.address, p.task.flags)&exiting == 0 {
+		const exiting, ringWorker = 4, 0x10 // These are PF_EXITING and PF_IO_WORKER. Such a thread runs none of the program.
+		if w.value(thread.address, p.task.flags)&(exiting|ringWorker) == 0 {
 			w.entry(thread.key, p.thread, thread.address)
 		}
 	})

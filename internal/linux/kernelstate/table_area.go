@@ -97,6 +97,9 @@ func mappedPath(s scope) link {
 		if path.nameless && string(path.name) == ringName { // It is known by its descriptor.
 			return fmt.Appendf(nil, "%s %d", ringName, w.originalOf(o.address))
 		}
+		if path.nameless && string(path.name) == aioName { // Its context has its address.
+			return path.name
+		}
 		return path.named(w)
 	}}
 }

@@ -10,6 +10,7 @@ var mmTable = table{
 			"On a processor without protection keys, a call that asks for one fails, and yet leaves a bit here.", protectionKeys),
 		compared("context.vdso", "It is an address in the process's own memory."),
 		derived("vdso", "context.vdso_image", "The process holds addresses of the vDSO's functions, so its code must be the same.", vdsoDigest),
+		derived("aio", "ioctx_table", "A context is known by the address of its ring.", aioContexts),
 		refused("pinned_vm", "some of its pages are pinned for a device"),
 		carried("pgd", "The page tables lead to the memory's contents, and hold guard markers."),
 		ignored("mm_mt map_count total_vm locked_vm data_vm exec_vm stack_vm", "They follow from the areas, each of which has an entry."),

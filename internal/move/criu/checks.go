@@ -55,7 +55,7 @@ var checks = []check{
 	{at: running, tree: checkOwnAddressSpacesSoon}, // and again by the brake
 	{at: running, tree: confirmed(checkStaysShared), remedy: "move it cold"},
 	{at: running, tree: checkNoJavaChild(briefChild)},
-	{at: running, tree: confirmed(checkRings), remedy: "close it"},
+	{at: beforeCRIU, tree: confirmed(checkRings), remedy: "close it"},
 	{at: held, tree: checkStoppedRings},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles},

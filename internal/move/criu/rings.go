@@ -178,7 +178,7 @@ func (r *ring) readAreas(d descriptor) error {
 			return a.Read(fd)
 		}); err != nil {
 			return err
-		} else if rights != "rw-s" || a.HasOtherRequests() {
+		} else if rights != "rw-s" || a.HasOtherRequests(rings.BriefRequests) {
 			return errRing
 		}
 		r.Areas = append(r.Areas, a)

@@ -27,6 +27,8 @@ type areaRecord struct {
 	Name       uint64 `kernel:"anon_name|"`
 	File       fileID
 	Version    fileVersion
+	// System is the magic number of its file's file system.
+	System uint64 `kernel:"vm_file.f_inode.i_sb.s_magic"`
 	// Locks is zero unless the file has ever been locked.
 	Locks uint64 `kernel:"vm_file.f_inode.i_flctx"`
 }
@@ -137,7 +139,7 @@ func (k *areaKind) send(s *Source) (err error) {
 	var end uint64
 	for i := range s.areas {
 		r := &s.areas[i]
-		if r.isKernels() || r.isRings() || r.End <= end {
+		if r.isKernels() || r.isRings() || r.isAIO() || r.End <= end {
 			continue
 		}
 		a := r.area()

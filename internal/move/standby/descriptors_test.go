@@ -51,6 +51,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "route-watcher", user: nobody},
 		{kind: "process-files", user: nobody},
 		{kind: "ring", user: nobody},
+		{kind: "file-ring", user: nobody},
 		{"full-own-connection", root, "has data on its way"},
 		{"unread-file-event", root, "yet to read of changes"},
 		{"waiting-unix-client", root, "a connection that waits"},

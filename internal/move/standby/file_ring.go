@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +15,8 @@ import (
 	"perch.example/perch/internal/move/part/rings"
 )
 
-// A ringFile is an io_uring like libuv's. Its counters can only be raised, by some eight million a second, so it is made early,
-// and ringKind keeps it counting.
+// A ringFile is an io_uring like libuv's or MariaDB's. Its counters can only be raised, by some eight million a second, so it is
+// made early, and ringKind keeps it counting.
 type ringFile struct{ Setup rings.Setup }
 
 const (
@@ -23,6 +24,8 @@ const (
 	mostRingRequests, mostLateRequests = 1 << 28, 1 << 15
 	// vmMixed is VM_MIXEDMAP, which a ring's areas have. The witness refuses any other such area.
 	vmMixed = 1 << 28
+	// A ring must be seen without a request within idleTimeout, and in one of ringStops stops.
+	idleTimeout, ringStops = time.Second, 200
 )
 
 func claimsRing(r *fileRecord) bool {
@@ -45,8 +48,46 @@ func (f *ringFile) read(s *Source, r *fileRecord) error {
 	if err := f.Setup.Complete(); err != nil {
 		return refuse("descriptor %d is an io_uring: %v", r.FD, err)
 	}
-	s.rings = append(slices.DeleteFunc(s.rings, func(old sourceRing) bool { return old.fd == r.fd() }), sourceRing{r.fd(), r.Address})
+	own := sourceRing{r.fd(), r.Address}
+	s.rings = append(slices.DeleteFunc(s.rings, func(old sourceRing) bool { return old.fd == own.fd }), own)
+	for began := time.Now(); !s.frozen && own.isBusy(s); time.Sleep(100 * time.Microsecond) {
+		if time.Since(began) > idleTimeout {
+			return refuse("descriptor %d is an io_uring that is never without a request", r.FD)
+		}
+	}
 	return nil
+}
+
+// isBusy reports whether a request has yet to give its result. Whatever reads the ring next meets any failure again.
+func (r sourceRing) isBusy(s *Source) bool {
+	ring, err := s.engine.probe.ThreadAt(0).FileAt(r.address).Ring()
+	return err == nil && ring.Submitted != ring.Completed && r.isOpen(s)
+}
+
+// isOpen must be asked after a read of the ring, which may be rubbish if the source has closed it.
+func (r sourceRing) isOpen(s *Source) bool {
+	name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.fd)) // It has none if it is closed.
+	return name == "anon_inode:[io_uring]"
+}
+
+func (s *Source) hasBusyRing() bool {
+	return s.failure == nil && slices.ContainsFunc(s.rings, func(r sourceRing) bool { return r.isBusy(s) })
+}
+
+// stopBetweenRequests lets the task run on whenever it is caught with a ring's request, since only its own threads can end one.
+func (tree *SourceTree) stopBetweenRequests() (err error) {
+	for stops := 1; ; stops++ {
+		if tree.stopped, err = tree.lineage.stop(); err != nil {
+			return err
+		}
+		if stops == ringStops || !slices.ContainsFunc(tree.all, (*Source).hasBusyRing) {
+			return nil
+		}
+		tree.Thaw()
+		for began := time.Now(); time.Since(began) < 5*time.Millisecond && slices.ContainsFunc(tree.all, (*Source).hasBusyRing); {
+			_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // It lasts as long as the timer's slack.
+		}
+	}
 }
 
 func (f *ringFile) open(table *descriptorTable, _ *descriptor) int {
@@ -79,7 +120,11 @@ type (
 	ringState struct {
 		FD       int
 		Requests uint32
-		Areas    []rings.Area
+		Areas    []ringArea
+	}
+	ringArea struct {
+		rings.Area
+		Advice uint64
 	}
 )
 
@@ -95,14 +140,17 @@ func (ringKind) send(s *Source) error {
 	}
 	for _, r := range s.rings {
 		ring, err := s.engine.probe.ThreadAt(0).FileAt(r.address).Ring()
-		if name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.fd)); name != "anon_inode:[io_uring]" {
-			continue // A running source has closed it, so what was read may be rubbish.
+		if !r.isOpen(s) {
+			continue
 		}
 		if err != nil {
 			return err
 		}
 		if ring.Submitted > mostRingRequests {
 			return refuse("descriptor %d has served over %d requests", r.fd, mostRingRequests)
+		}
+		if s.frozen && ring.Submitted != ring.Completed {
+			return refuse("descriptor %d has a request under way", r.fd)
 		}
 		state := ringState{FD: r.fd, Requests: ring.Submitted}
 		if s.frozen {
@@ -115,7 +163,7 @@ func (ringKind) send(s *Source) error {
 	return s.put(all)
 }
 
-func (r sourceRing) readAreas(s *Source) (all []rings.Area, _ error) {
+func (r sourceRing) readAreas(s *Source) (all []ringArea, _ error) {
 	for i := range s.areas {
 		mapped := &s.areas[i]
 		if mapped.File.Open != r.address {
@@ -125,10 +173,10 @@ func (r sourceRing) readAreas(s *Source) (all []rings.Area, _ error) {
 		if err := borrow(s.pidfd, r.fd, a.Read); err != nil {
 			return nil, err
 		}
-		if a.HasOtherRequests() {
-			return nil, refuse("descriptor %d does more than change epoll sets", r.fd)
+		if a.HasOtherRequests(rings.FileRequests) {
+			return nil, refuse("descriptor %d does more than read, write and sync files, and change epoll sets", r.fd)
 		}
-		all = append(all, a)
+		all = append(all, ringArea{a, mapped.Flags & vmAdvice})
 	}
 	return all, nil
 }
@@ -157,7 +205,12 @@ func (c *ringCopy) become(t *Standby, own int, state ringState) error {
 		return refuse("descriptor %d cannot be made to count: %v", state.FD, err)
 	}
 	c.requests = state.Requests
-	return rings.Fill(own, state.Areas)
+	for _, a := range state.Areas {
+		if err := rings.Fill(own, []rings.Area{a.Area}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mapRings reserves all of the standby's free room meanwhile, and frees just each area's before it maps that.
@@ -180,6 +233,11 @@ func mapRings(t *Standby, all []ringState) error {
 		for _, a := range state.Areas {
 			unmap(a.Start, a.End)
 			s.expect(int(a.Start), unix.SYS_MMAP, 0, a.Size(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED, uint64(state.FD), a.Offset)
+			for _, advice := range advices {
+				if a.Advice&advice.flag != 0 {
+					s.add(unix.SYS_MADVISE, a.Start, a.Size(), advice.set)
+				}
+			}
 			taken = append(taken, a.Span)
 		}
 	}

@@ -26,7 +26,7 @@ var fileTypes = []fileType{
 	{"A timerfd", by(claimsTimer), empty[timerFile], "It would wake its machine."},
 	{"A signalfd", by(claimsSignalFile), empty[signalFile], ""},
 	{"An epoll set", by(claimsEpoll), empty[epollSet], "It watches a file under a number that the file no longer has."},
-	{"An io_uring", by(claimsRing), empty[ringFile], "It does more than libuv's, or has served over 268 million requests."},
+	{"An io_uring", by(claimsRing), empty[ringFile], "It does more than read, write and sync files and change epoll sets, is never without a request, or has served over 268 million requests."},
 	{"inotify", by(claimsFileWatcher), empty[fileWatcher], "It has unread events, or watches for opens or reads."},
 	{"A pidfd", by(claimsProcessFile), empty[processFile], "Its process has ended, or is not the task's."},
 	{"A TCP listener", by(claimsPort), empty[tcpPort], "It has a filter or an unusual option."},

@@ -75,6 +75,7 @@ func newKinds() []namedKind {
 		{"pages", new(pageKind)},
 		{"merging of areas", new(mergingKind)}, // An area's first page settles what it can merge with.
 		{"threads", new(threadKind)},           // The first gives up its privileges here.
+		{"asynchronous I/O", new(aioKind)},
 		{"children", ofTree{treeKind: new(birthKind)}},
 		{"shared memory", ofTree{treeKind: new(sharedMemoryKind)}},
 		{"children", ofTree{treeKind: new(kinshipKind)}},

@@ -30,7 +30,7 @@ func (mappedLockKind) send(s *Source) error {
 	for i := range s.areas {
 		r := &s.areas[i]
 		fd := descriptors[r.File.Open]
-		if r.File.Open == 0 || r.isRings() || r.Locks == 0 && fd == noFile || seen[r.File] {
+		if r.File.Open == 0 || r.isRings() || r.isAIO() || r.Locks == 0 && fd == noFile || seen[r.File] {
 			continue
 		}
 		seen[r.File] = true

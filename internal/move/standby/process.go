@@ -32,6 +32,7 @@ type processRecord struct {
 	IsSubreaper    uint64 `kernel:"(bit)signal>signal_struct:is_child_subreaper"`
 	// NextID is where its PID namespace will look for a free id.
 	NextID      uint64 `kernel:"nsproxy.pid_ns_for_children.idr.idr_next"`
+	AIO         uint64 `kernel:"mm.ioctx_table|"`
 	TableSize   uint64 `kernel:"files.fdt.max_fds"`
 	NextTimerID uint64 `kernel:"signal.next_posix_timer_id"`
 	Address     uint64 `kernel:"(address)"`
@@ -41,7 +42,6 @@ type processRecord struct {
 type processFixed struct {
 	Terminal        uint64 `kernel:"signal.tty"`
 	PinnedPages     uint64 `kernel:"mm.pinned_vm"`
-	AIO             uint64 `kernel:"mm.ioctx_table|"`
 	FutureAreaFlags uint64 `kernel:"mm.def_flags"`
 	ExecuteOnlyKey  uint64 `kernel:"mm.context.execute_only_pkey|"`
 	Segments        uint64 `kernel:"mm.context.ldt|"`

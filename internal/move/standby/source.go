@@ -83,6 +83,8 @@ type Source struct {
 
 	// stoppedAt is later than any reading that the frozen process has made.
 	stoppedAt Clocks
+	// hasAwaitedAIO says that the stop has waited for its asynchronous I/O.
+	hasAwaitedAIO bool
 
 	rings []sourceRing
 	// watchedPaths has "" for an inode that has been sought in vain. watchers are the inotify descriptors that rounds have met.

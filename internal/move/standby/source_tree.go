@@ -300,12 +300,18 @@ func (tree *SourceTree) Throttle(ctx context.Context, percent *atomic.Int64) {
 }
 
 // Stop stops every thread as its tracer, so the task runs on if the caller dies. It does nothing to a task that is stopped.
-func (tree *SourceTree) Stop() (err error) {
+func (tree *SourceTree) Stop() error {
 	if tree.stopped != nil {
 		return nil
 	}
-	if tree.stopped, err = tree.lineage.stop(); err != nil {
+	if err := tree.stopBetweenRequests(); err != nil {
 		return fmt.Errorf("stop the task: %w", err)
+	}
+	for _, s := range tree.all {
+		if err := s.awaitAIO(); err != nil {
+			tree.Thaw()
+			return fmt.Errorf("stop the task: %w", err)
+		}
 	}
 	return nil
 }

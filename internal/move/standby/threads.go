@@ -51,6 +51,7 @@ type threadSettings struct {
 	RobustList    uint64    `kernel:"robust_list|futex.robust_list"`
 	TimerSlack    uint64    `kernel:"timer_slack_ns"`
 	Personality   uint64    `kernel:"personality"`
+	Policy        memoryPolicy
 	// PrivilegeFlags has no_new_privs, and the barriers to speculation. Only the first is carried.
 	PrivilegeFlags uint64 `kernel:"atomic_flags"`
 }
@@ -60,7 +61,6 @@ type threadFixed struct {
 	SeccompMode        uint64 `kernel:"seccomp.mode"`
 	SeccompFilters     uint64 `kernel:"seccomp.filter_count"`
 	ParentDeathSignal  uint64 `kernel:"pdeath_signal"`
-	MemoryPolicy       uint64 `kernel:"mempolicy|"`
 	CallDispatch       uint64 `kernel:"syscall_dispatch.selector|"`
 	ThreadKeyring      uint64 `kernel:"real_cred.thread_keyring|"`
 	ProcessKeyring     uint64 `kernel:"real_cred.process_keyring|"`
@@ -80,6 +80,8 @@ const (
 	noNewPrivileges = 1
 	// exiting is PF_EXITING.
 	exiting = 4
+	// ringWorker is PF_IO_WORKER. The kernel starts such threads for an io_uring, whenever it needs one.
+	ringWorker = 0x10
 )
 
 func (p *threadPlace) idAt(level uint64) int { return int(uint32(p.IDs[min(level, mostLevels-1)][0])) }
@@ -98,14 +100,14 @@ type thread struct {
 	Affinity string
 }
 
-// listThreads leaves out those that are ending.
+// listThreads leaves out those that run no more of the program, or never did.
 func (e *Engine) listThreads(pid int) ([]threadRecord, error) {
 	records, err := peek.OfProcess[threadRecord](e.threads, pid)
-	return withoutEnding(records), err
+	return programsThreads(records), err
 }
 
-func withoutEnding(records []threadRecord) []threadRecord {
-	return slices.DeleteFunc(records, func(r threadRecord) bool { return r.Flags&exiting != 0 || r.ownID() == 0 })
+func programsThreads(records []threadRecord) []threadRecord {
+	return slices.DeleteFunc(records, func(r threadRecord) bool { return r.Flags&(exiting|ringWorker) != 0 || r.ownID() == 0 })
 }
 
 func (e *Engine) describeThread(r *threadRecord) (t thread, err error) {
@@ -149,7 +151,7 @@ func (endedKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
-	records = withoutEnding(records)
+	records = programsThreads(records)
 	if len(records) == 0 || records[0].idAt(s.engine.level) != s.pid {
 		return refuse("the first has ended")
 	}
@@ -371,6 +373,9 @@ func (settings *threadSettings) apply(s *stub, from *threadSettings) {
 	s.add(unix.SYS_SET_ROBUST_LIST, settings.RobustList, robustListSize)
 	if settings.AltStackSize != 0 {
 		s.add(unix.SYS_SIGALTSTACK, s.placeWords(settings.AltStack, settings.AltStackFlags, settings.AltStackSize))
+	}
+	if settings.Policy != from.Policy {
+		settings.Policy.apply(s)
 	}
 	if settings.Personality != from.Personality {
 		s.add(unix.SYS_PERSONALITY, settings.Personality)

@@ -198,11 +198,11 @@ func (k *witnessKind) judgeRound(t *Standby, found []kernelstate.Difference) err
 var mendedMembers = map[kernelstate.Class][]string{
 	kernelstate.Process: {
 		"signal.group", "signal.is_child_subreaper", "signal.timers", "signal.next_posix_timer_id",
-		"dumpable", "fs.pwd", "fs.umask", "sighand.", "signal.rlim", "signal.it", "mm.flags", "mm.saved_auxv", "mm.brk",
+		"dumpable", "fs.pwd", "fs.umask", "sighand.", "signal.rlim", "signal.it", "mm.flags", "mm.saved_auxv", "mm.aio", "mm.brk",
 		"mm.context.pkey_allocation_map", "mm.context.execute_only_pkey", "mm.start_", "mm.end_", "mm.arg_", "mm.env_",
 	},
 	kernelstate.Thread: {
-		"comm", "cred.", "real_cred.", "clear_child_tid", "robust_list", "rseq", "timer_slack_ns", "personality", "atomic_flags",
+		"comm", "cred.", "real_cred.", "clear_child_tid", "robust_list", "rseq", "timer_slack_ns", "personality", "mempolicy", "atomic_flags",
 		"pdeath_signal", "static_prio", "normal_prio", "policy", "rt_priority", "ioprio", "slice",
 	},
 }

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -52,6 +53,36 @@ static int robust_mutex(int first) {
 	return 1;
 }
 
+// Between two questions a direct read ends, and its event waits. The ring wraps after a few.
+static int asynchronous_reads(int first) {
+	enum { EACH = 100 };
+	static aio_context_t idle, context;
+	static struct iocb request, *list = &request;
+	static long count;
+	struct io_event event;
+	if (first) {
+		CHECK(!syscall(SYS_io_setup, 8, &idle) && !syscall(SYS_io_setup, 16, &context));
+		request = (struct iocb){.aio_fildes = open("/shared/holder", O_RDONLY | O_DIRECT), .aio_nbytes = 4096};
+		request.aio_buf = (long)mmap(0, 4096, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	}
+	for (int i = 0; i < EACH; i++) {
+		if (count) {
+			while (syscall(SYS_io_getevents, context, 1, 1, &event, 0) != 1) CHECK(errno == EINTR);
+			if (event.data != count || event.res != 4096 || memcmp((char *)request.aio_buf, "\177ELF", 4)) return 0;
+		}
+		request.aio_data = ++count, *(char *)request.aio_buf = 0;
+		CHECK(syscall(SYS_io_submit, context, 1, &list) == 1);
+	}
+	return !syscall(SYS_io_getevents, idle, 0, 1, &event, 0);
+}
+
+static int numa_policy(int first) {
+	enum { INTERLEAVE = 3 };
+	int mode;
+	if (first && syscall(SYS_set_mempolicy, INTERLEAVE, &(long){1}, 64)) return errno == ENOSYS;
+	return syscall(SYS_get_mempolicy, &mode, 0, 0, 0, 0) ? errno == ENOSYS : mode == INTERLEAVE;
+}
+
 static int watched_link(int first) {
 	static int watch;
 	char events[99];
@@ -74,6 +105,8 @@ static int look(const char *name, int first) {
 #define KIND(kind) \
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
+	KIND(asynchronous_reads);
+	KIND(numa_policy);
 	KIND(watched_link);
 	KIND(between_readers);
 	return 0;

@@ -1,5 +1,5 @@
-// Package rings has what both engines need to carry an io_uring like libuv's, which only changes an epoll set. Such requests end
-// within the call that makes them, so a stopped process's ring is just two counters and its memory.
+// Package rings has what both engines need to carry an io_uring whose requests each give one result. Once all have, a stopped
+// process's ring is just two counters and its memory.
 package rings
 
 import (
@@ -106,11 +106,18 @@ func (a *Area) Read(fd int) error {
 	})
 }
 
-// HasOtherRequests reports whether the ring has been asked for anything that may last beyond its call.
-func (a *Area) HasOtherRequests() bool {
-	const nothing, changeSet = 0, 29 // IORING_OP_NOP and IORING_OP_EPOLL_CTL
+// These are lists of IORING_OP_ codes, each of which gives one result.
+var (
+	// BriefRequests end within the call that makes them. They are NOP and EPOLL_CTL.
+	BriefRequests = []byte{0, 29}
+	// FileRequests add READV, WRITEV, FSYNC, READ and WRITE, for which the kernel may start threads.
+	FileRequests = append([]byte{1, 2, 3, 22, 23}, BriefRequests...)
+)
+
+// HasOtherRequests reports whether the ring still shows a request that is not in a list.
+func (a *Area) HasOtherRequests(known []byte) bool {
 	for at := 0; a.Offset == requestsAt && at < len(a.Data); at += requestSize {
-		if a.Data[at] != nothing && a.Data[at] != changeSet {
+		if !slices.Contains(known, a.Data[at]) {
 			return true
 		}
 	}

@@ -375,6 +375,34 @@ static void ring(void) {
 	}
 }
 
+// It writes a file through a ring without a pause, as a busy MariaDB does. The kernel adds threads for that.
+static struct { struct io_uring_params setup; int fd; _Atomic unsigned done; } busy;
+
+static void *use_file_ring(void *unused) {
+	struct io_uring_params setup = busy.setup;
+	int fd = busy.fd, file = memfd_create("pages", 0);
+	char *queues = mmap(0, setup.sq_off.array + 8 * sizeof(unsigned), RW, MAP_SHARED, fd, 0);
+	struct io_uring_sqe *request = mmap(0, 8 * sizeof *request, RW, MAP_SHARED, fd, IORING_OFF_SQES);
+	unsigned *tail = (void *)(queues + setup.sq_off.tail), *taken = (void *)(queues + setup.cq_off.head), done = 0, got;
+	struct io_uring_cqe *results = (void *)(queues + setup.cq_off.cqes);
+	CHECK(!madvise(request, 8 * sizeof *request, MADV_DONTFORK));
+	for (;; busy.done = *taken = ++done) {
+		unsigned word = done / 2;
+		*request = (struct io_uring_sqe){done % 2 ? IORING_OP_READ : IORING_OP_WRITE, IOSQE_ASYNC, .fd = file, .addr = (long)(done % 2 ? &got : &word), .len = 4, .user_data = done};
+		*tail = done + 1;
+		CHECK(syscall(SYS_io_uring_enter, fd, 1, 0, 0, 0, 0) == 1);
+		while (syscall(SYS_io_uring_enter, fd, 0, 1, IORING_ENTER_GETEVENTS, 0, 0)) CHECK(errno == EINTR);
+		CHECK(results[done % 16].user_data == done && results[done % 16].res == 4 && (done % 2 == 0 || got == word));
+	}
+	return unused;
+}
+
+static void file_ring(void) {
+	if ((busy.fd = syscall(SYS_io_uring_setup, 8, &busy.setup)) < 0) FOR_EACH_QUESTION dprintf(client, "%ld unsupported\n", count);
+	CHECK(!pthread_create(&(pthread_t){0}, 0, use_file_ring, 0));
+	FOR_EACH_QUESTION for (unsigned before = busy.done; busy.done - before < 64;) usleep(100);
+}
+
 static void fast_open(void) {
 	int idle = socket(AF_INET6, SOCK_STREAM, 0), on = 1;
 	CHECK(!setsockopt(listener, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on) && !setsockopt(idle, SOL_TCP, TCP_FASTOPEN_CONNECT, &on, sizeof on));
@@ -512,6 +540,7 @@ int main(int argc, char **argv) {
 	KIND(route_watcher);
 	KIND(process_files);
 	KIND(ring);
+	KIND(file_ring);
 	KIND(taken_overruns);
 	KIND(fifo_between_readers);
 	abort();
