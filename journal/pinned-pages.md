@@ -33,3 +33,11 @@ A loss of a read was not seen: in 15 moves of a program that keeps 16 under way,
 
 The freeze now waits for them, and a poll is refused. The count is a per-CPU reference, and `__per_cpu_offset` is hidden too, so the offsets come from a per-CPU map.
 A wrong guess was that an idle context has one reference. It has two, and every move then timed out.
+
+## An open memfd
+
+A JVM with ZGC keeps its heap in a memfd, and .NET its compiled code. CRIU copies an open one whole in the freeze.
+A standby treats a mapped one as it does anonymous shared memory, and opens its descriptors from that copy. Its pages are hashed, since `write` changes them unseen by any page table.
+
+Tomcat with 1 GiB under ZGC then froze for 132 and 139 ms, and .NET for 78 and 108 ms, where CRIU took 1.2 and 1.6 s. Each is one run of the census, on four shared cores.
+.NET's file is 2 TiB long and nearly empty, so the hashes are mapped without a reserve. A file that changes its size is copied afresh.

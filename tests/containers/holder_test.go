@@ -46,7 +46,7 @@ func TestEachEngineCarriesWhatOrdinaryProgramsHave(t *testing.T) {
 	t.Parallel()
 	for _, engine := range []client.Engine{client.Standby, client.CRIU} {
 		t.Run(string(engine), func(t *testing.T) {
-			v := newHolder(t, engine, []string{"numa_policy", "robust_mutex", "asynchronous_reads"})
+			v := newHolder(t, engine, []string{"numa_policy", "robust_mutex", "asynchronous_reads", "mapped_memfd", "growing_memfd"})
 			v.b.killAt("mover: restored") // So the finished copy is killed.
 			v.aborted(v.moveFirmly(v.id, v.b))
 			v.expectKept("after an aborted move")

@@ -104,8 +104,8 @@ func mappedPath(s scope) link {
 	}}
 }
 
-// sharedMemoryNamer returns what describes the file behind anonymous shared memory or a System V segment, and gives nil for any
-// other. No descriptor leads to such a file. Which areas show the same one is among a snapshot's shares.
+// sharedMemoryNamer returns what describes the file behind anonymous shared memory, a System V segment or a memfd, and gives nil
+// for any other. Which areas show the same one is among a snapshot's shares.
 func sharedMemoryNamer(s scope) func(w *walker, file object, path resolvedPath) []byte {
 	const isKernels = 1 << 9 // This is S_PRIVATE.
 	inode, typer := s.of("inode"), newFileTyper(s)
@@ -115,10 +115,14 @@ func sharedMemoryNamer(s scope) func(w *walker, file object, path resolvedPath) 
 			return nil
 		}
 		at := typer.inode.in(file.raw)
-		if _, magic := typer.of(w, file); magic != unix.TMPFS_MAGIC || w.value(at, flags)&isKernels == 0 {
+		if _, magic := typer.of(w, file); magic != unix.TMPFS_MAGIC {
 			return nil
 		}
 		switch {
+		case bytes.HasPrefix(path.name, []byte("memfd:")): // A deleted file's name starts with a slash.
+			return fmt.Appendf(nil, "%s of %d bytes", path.name, w.value(at, size))
+		case w.value(at, flags)&isKernels == 0:
+			return nil
 		case string(path.name) == "dev/zero":
 			return fmt.Appendf(nil, "shared memory of %d bytes", w.value(at, size))
 		case bytes.HasPrefix(path.name, []byte("SYSV")):

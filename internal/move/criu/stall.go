@@ -85,6 +85,9 @@ func (b *bulk) stall(engine mover.EngineName) mover.Stall {
 		return time.Duration(float64(gibibyte) * float64(bytes) / (1 << 30))
 	}
 	hashed := min(b.hashed, b.unnamed) // An object's holes are not read.
+	if engine == mover.Standby {       // It copies an open memfd ahead too, and leaves any large file without a name to CRIU.
+		hashed = b.unnamed
+	}
 	private, unnamed := b.private-min(b.private, b.tracked), b.unnamed-hashed
 	whyPrivate := "it is in processes that are too small to be tracked"
 	if b.untracked != nil {

@@ -27,6 +27,8 @@ type areaRecord struct {
 	Name       uint64 `kernel:"anon_name|"`
 	File       fileID
 	Version    fileVersion
+	// Inode is the kernel's address of its file's.
+	Inode uint64 `kernel:"vm_file.f_inode"`
 	// System is the magic number of its file's file system.
 	System uint64 `kernel:"vm_file.f_inode.i_sb.s_magic"`
 	// Locks is zero unless the file has ever been locked.

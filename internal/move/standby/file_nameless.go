@@ -15,7 +15,7 @@ import (
 )
 
 // A namelessFile is a memfd, a file that has been deleted, or one that was made with O_TMPFILE. No carrier takes it, so its
-// contents are sent in the freeze.
+// contents are sent in the freeze, unless it is a mapped memfd.
 type namelessFile struct {
 	// Inode tells the source's files apart.
 	Inode uint64
@@ -27,9 +27,13 @@ type namelessFile struct {
 	Seals      int
 	Attributes attributes
 	Contents   []extent
+	// Object takes the place of the contents for a mapped memfd.
+	Object sharedObject
 
 	// first is the descriptor that makes the file, if that is another.
 	first *descriptor
+	// opened is where the standby has been given the object.
+	opened int
 }
 
 type extent struct {
@@ -55,6 +59,9 @@ func (*namelessFile) foresee(s *Source, r *fileRecord) error {
 	var status unix.Stat_t
 	link := procPath(s.pid, "fd/%d", r.FD)
 	if unix.Stat(link, &status) != nil || status.Nlink != 0 || status.Blocks*blockSize <= mostNamelessBytes {
+		return nil
+	}
+	if s.tree.mappedMemfd(&status).Memfd.Exists {
 		return nil
 	}
 	name, _ := os.Readlink(link) // The name is only for people.
@@ -90,6 +97,7 @@ func (f *namelessFile) read(s *Source, r *fileRecord) error {
 	if err := f.Opening.readState(s, r); err != nil {
 		return err
 	}
+	f.Object = s.tree.mappedMemfd(&status)
 	return f.readContents(link)
 }
 
@@ -104,6 +112,9 @@ func (f *namelessFile) readContents(link string) error {
 		if f.Seals, err = unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); err != nil {
 			return os.NewSyscallError("fcntl", err)
 		}
+	}
+	if f.Object.Memfd.Exists {
+		return checkNoWriteSeal(f.Opening.Path, f.Seals)
 	}
 	for end, total := int64(0), int64(0); ; {
 		start, err := file.Seek(end, unix.SEEK_DATA)
@@ -128,13 +139,19 @@ func (f *namelessFile) readContents(link string) error {
 }
 
 // prepare makes a deleted file under its old name, and removes that at once.
-func (f *namelessFile) prepare(t *Standby, d *descriptor) error {
+func (f *namelessFile) prepare(t *Standby, d *descriptor) (err error) {
 	coming := t.descriptors.table.coming
 	for i := 0; &coming[i] != d; i++ {
 		if other, isNameless := coming[i].File.(*namelessFile); isNameless && other.Inode == f.Inode {
 			f.first = &coming[i]
 			return nil
 		}
+	}
+	if f.Object.Memfd.Exists {
+		if f.opened, err = openObject(t, f.Object, d); err != nil {
+			return err
+		}
+		return t.openNow(d)
 	}
 	if f.IsMemfd || d.Flags&madeNameless != 0 {
 		return nil
@@ -153,6 +170,8 @@ func (f *namelessFile) open(table *descriptorTable, d *descriptor) int {
 	switch {
 	case f.first != nil:
 		return table.reopen(f.first.FD, d.Flags)
+	case f.Object.Memfd.Exists:
+		return f.opened
 	case f.IsMemfd:
 		return table.create(unix.SYS_MEMFD_CREATE, s.place([]byte(strings.TrimPrefix(path, memfdPrefix))), unix.MFD_ALLOW_SEALING)
 	case d.Flags&madeNameless != 0:

@@ -162,6 +162,9 @@ func (f *targetFiles) learn(news map[fileID]mappedFile) {
 		if f.all[id] == nil {
 			f.all[id] = new(targetFile)
 		}
+		if f.all[id].wanted.Object != wanted.Object && f.all[id].state == whollyMapped { // A memfd has changed its size.
+			f.all[id].state = partlyMapped
+		}
 		f.all[id].wanted = wanted
 	}
 }

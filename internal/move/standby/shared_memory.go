@@ -17,13 +17,14 @@ import (
 	"perch.example/perch/internal/move/part/precopy"
 )
 
-// A sharedObject is memory that only mappings lead to: that of MAP_SHARED with MAP_ANONYMOUS, or a System V segment. The target's
+// A sharedObject is memory that no path leads to: that of MAP_SHARED with MAP_ANONYMOUS, a System V segment, or a mapped memfd. The target's
 // mover makes one for the whole tree, and each standby maps that in the rounds.
 type sharedObject struct {
 	// Number and Generation are its inode's. A segment's number is its id.
 	Number, Generation, Size uint64
-	// Segment is zero for anonymous memory.
+	// These are zero for anonymous memory.
 	Segment segmentOrigin
+	Memfd   memfdOrigin
 }
 
 // A sharedView is one of a source's areas that show an object. link leads to that.
@@ -42,6 +43,9 @@ func (f *sourceFiles) describeObject(s *Source, r *areaRecord) (is bool, err err
 	if !isKnown {
 		file, isKnown = f.earlier[r.File]
 	}
+	if file.Object.Memfd.Exists && file.Object.Size != r.Version.Size { // With another size it is another object.
+		file, isKnown = sourceFile{}, false
+	}
 	if !isKnown {
 		if file.Object, err = s.identifyObject(link, r); err != nil {
 			return false, err
@@ -49,6 +53,9 @@ func (f *sourceFiles) describeObject(s *Source, r *areaRecord) (is bool, err err
 	}
 	if file.Object.Size == 0 {
 		return false, nil
+	}
+	if s.frozen && file.Object.Memfd.Exists && !s.tree.company().addNameless(r.Inode, s.tree) {
+		return false, refuse("two of the task's containers have the memfd %s", file.Object.Memfd.Name)
 	}
 	if !isKnown {
 		f.news[r.File] = file.mappedFile
@@ -76,7 +83,9 @@ func (s *Source) identifyObject(link string, r *areaRecord) (o sharedObject, _ e
 	if _, err := fmt.Sscanf(name, "/SYSV%x (deleted)", &o.Segment.Key); err == nil {
 		o.Segment.Exists, o.Segment.User, o.Segment.Group = true, status.Uid, status.Gid
 	} else if name != "/dev/zero (deleted)" {
-		return o, nil
+		if o.Memfd, err = identifyMemfd(link, name); !o.Memfd.Exists || err != nil {
+			return sharedObject{}, err
+		}
 	}
 	o.Number, o.Generation, o.Size = r.File.Number, r.File.Generation, r.Version.Size
 	return o, nil
@@ -198,17 +207,20 @@ type targetObject struct {
 	mapping []byte
 }
 
-// objectFor makes one if it must.
-func (tree *StandbyTree) objectFor(o sharedObject) (_ *targetObject, err error) {
+// objectFor makes one if it must, for which it may use a standby whose tracer is the caller.
+func (tree *StandbyTree) objectFor(t *Standby, o sharedObject) (_ *targetObject, err error) {
 	tree.objects.Lock()
 	defer tree.objects.Unlock()
 	if made := tree.objects.all[o]; made != nil {
 		return made, nil
 	}
 	made, size := new(targetObject), int((o.Size+pageSize-1)&^(pageSize-1))
-	if o.Segment.Exists {
+	switch {
+	case o.Segment.Exists:
 		made.fd, err = tree.makeSegment(o)
-	} else {
+	case o.Memfd.Exists:
+		made.fd, err = makeMemfd(t, o)
+	default:
 		made.fd, err = makeAnonymousObject(size)
 	}
 	if err != nil {
@@ -240,22 +252,30 @@ func (o *targetObject) close() {
 	closeDescriptor(o.fd)
 }
 
-// lend gives a standby's founder a descriptor of the object, for the calls that use adds.
-func (o *targetObject) lend(t *Standby, use func(fd int)) error {
+// give returns the descriptor of the object that it gives a standby.
+func (o *targetObject) give(t *Standby) (int, error) {
 	c, err := openChute(t, t.founder)
 	if err != nil {
-		return err
+		return noFile, err
 	}
 	defer c.close()
 	numberAt, err := c.pass(o.fd)
 	if err != nil {
-		return err
+		return noFile, err
 	}
 	t.stub.add(unix.SYS_CLOSE, uint64(c.fd))
 	if err := t.stub.run(t.founder); err != nil {
+		return noFile, err
+	}
+	return t.stub.descriptorAt(numberAt), nil
+}
+
+// lend gives a standby's founder a descriptor of the object, for the calls that use adds.
+func (o *targetObject) lend(t *Standby, use func(fd int)) error {
+	fd, err := o.give(t)
+	if err != nil {
 		return err
 	}
-	fd := t.stub.descriptorAt(numberAt)
 	use(fd)
 	t.stub.add(unix.SYS_CLOSE, uint64(fd))
 	return t.stub.run(t.founder)
@@ -267,7 +287,7 @@ func settleObject(t *Standby, file *targetFile, areas []area) error {
 		return nil
 	}
 	file.state = whollyMapped
-	made, err := t.tree.objectFor(file.wanted.Object)
+	made, err := t.tree.objectFor(t, file.wanted.Object)
 	if err != nil {
 		return err
 	}
@@ -302,7 +322,7 @@ func (*sharedMemoryKind) receiveAll(tree *StandbyTree) error {
 }
 
 func (c *objectChanges) apply(tree *StandbyTree) error {
-	made, err := tree.objectFor(c.Object)
+	made, err := tree.objectFor(tree.root, c.Object)
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,41 @@ static int asynchronous_reads(int first) {
 	return !syscall(SYS_io_getevents, idle, 0, 1, &event, 0);
 }
 
+// As ZGC does, it keeps a large memfd open, and maps it twice. Each question makes it larger.
+static int mapped_memfd(int first) {
+	enum { SIZE = 8 << 20 };
+	static int fd;
+	static char *views[2], count;
+	char seen;
+	if (first) {
+		CHECK(!ftruncate(fd = memfd_create("heap", 0), SIZE));
+		for (int i = 0; i < 2; i++) CHECK((views[i] = mmap(0, SIZE, RW, MAP_SHARED, fd, 0)) != MAP_FAILED);
+	}
+	for (long at = 0; at < SIZE; at += 4096)
+		if (views[1][at] != count) return 0;
+	memset(views[0], ++count, SIZE);
+	CHECK(!ftruncate(fd, SIZE + count * 4096));
+	return views[1][SIZE - 1] == count && pread(fd, &seen, 1, SIZE - 1) == 1 && seen == count && fcntl(fd, F_GET_SEALS) == F_SEAL_SEAL;
+}
+
+static int growing;
+
+static void *grow(void *unused) {
+	for (long size = 2;; usleep(1000)) CHECK(!ftruncate(growing, size++ * 4096));
+	return unused;
+}
+
+// A mapped memfd has another size in every round, and must remain the file that its descriptor leads to.
+static int growing_memfd(int first) {
+	static char *view, count;
+	if (first) {
+		CHECK(!ftruncate(growing = memfd_create("growing", 0), 4096) && (view = mmap(0, 4096, RW, MAP_SHARED, growing, 0)) != MAP_FAILED);
+		CHECK(!pthread_create(&(pthread_t){0}, 0, grow, 0));
+	}
+	int kept = *view == count++;
+	return pwrite(growing, &count, 1, 0) == 1 && *view == count && kept;
+}
+
 static int numa_policy(int first) {
 	enum { INTERLEAVE = 3 };
 	int mode;
@@ -107,6 +142,8 @@ static int look(const char *name, int first) {
 	KIND(robust_mutex);
 	KIND(asynchronous_reads);
 	KIND(numa_policy);
+	KIND(mapped_memfd);
+	KIND(growing_memfd);
 	KIND(watched_link);
 	KIND(between_readers);
 	return 0;

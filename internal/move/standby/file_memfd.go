@@ -1,0 +1,95 @@
+//go:build amd64
+
+package standby
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A memfd that some process of the tree has mapped is a [sharedObject], so its pages are copied in the rounds. The heap of a JVM
+// with ZGC is one, as is the code that .NET compiles. Its descriptors are then opened from the object's copy.
+
+// A memfdOrigin is zero for other objects.
+type memfdOrigin struct {
+	Exists bool
+	Name   string
+}
+
+// identifyMemfd takes a link in /proc that leads to a file of the kernel's own tmpfs, and that link's text.
+func identifyMemfd(link, name string) (o memfdOrigin, _ error) {
+	o.Name, o.Exists = strings.CutPrefix(strings.TrimSuffix(name, deletedMark), memfdPrefix)
+	if !o.Exists {
+		return memfdOrigin{}, nil
+	}
+	file, err := os.OpenFile(link, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return o, err
+	}
+	defer func() { _ = file.Close() }()
+	seals, err := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0)
+	if err != nil {
+		return o, os.NewSyscallError("fcntl", err)
+	}
+	return o, checkNoWriteSeal(name, seals)
+}
+
+// checkNoWriteSeal fails for a mapped memfd whose copy could not take that seal while the mover still writes to it.
+func checkNoWriteSeal(name string, seals int) error {
+	if seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) != 0 {
+		return refuse("%s is mapped, and sealed against writes", name)
+	}
+	return nil
+}
+
+// mappedMemfd returns the object that a file is, or the zero value. It follows this round's areas of all the processes.
+func (tree *SourceTree) mappedMemfd(file *unix.Stat_t) sharedObject {
+	if file.Dev != tree.engine.sharedDevice {
+		return sharedObject{}
+	}
+	for _, s := range tree.all {
+		for _, v := range s.views {
+			if v.object.Memfd.Exists && v.object.Number == file.Ino {
+				return v.object
+			}
+		}
+	}
+	return sharedObject{}
+}
+
+// makeMemfd has a standby make the copy, so that it is the task's, and returns the mover's descriptor of that.
+func makeMemfd(t *Standby, o sharedObject) (int, error) {
+	theirs, err := t.stub.call(t.founder, unix.SYS_MEMFD_CREATE, t.stub.place([]byte(o.Memfd.Name)), unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return noFile, err
+	}
+	own, err := unix.PidfdGetfd(t.pidfd, int(theirs), 0)
+	if err != nil {
+		return noFile, os.NewSyscallError("pidfd_getfd", err)
+	}
+	t.stub.add(unix.SYS_CLOSE, theirs)
+	if err := errors.Join(t.stub.run(t.founder), os.NewSyscallError("ftruncate", unix.Ftruncate(own, int64(o.Size)))); err != nil {
+		closeDescriptor(own)
+		return noFile, err
+	}
+	return own, nil
+}
+
+// openObject gives a standby the first descriptor of a mapped memfd, under any free number.
+func openObject(t *Standby, o sharedObject, d *descriptor) (int, error) {
+	made, err := t.tree.objectFor(t, o)
+	if err != nil {
+		return noFile, err
+	}
+	fd, err := made.give(t)
+	if err != nil || d.Flags&unix.O_ACCMODE == unix.O_RDWR {
+		return fd, err
+	}
+	again, err := t.stub.call(t.openerOf(d), unix.SYS_OPEN, t.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", fd)), d.Flags&^unix.O_NOFOLLOW)
+	t.stub.add(unix.SYS_CLOSE, uint64(fd))
+	return int(again), err
+}
