@@ -47,7 +47,8 @@ The flags of areas, files, locks, signals and Internet sockets have kept their n
 A missing AppArmor profile hung a restore for 30 s, and another layout of io_uring aborted one. Both are now hashes among the processor's features, which the dry run and the move already compare, and which 0.6 passes over. The dry run leaves out the profiles that a runtime loads when it needs them.
 A target without randomized addresses is refused too. It would put new mappings right below a stack that has moved there. That was reasoned, and not seen.
 
-On other processors than x86-64, the state that takes calls in a restored process is looked for in the running task.
+On other processors than x86-64, the state that takes calls in a restored process is looked for in the running task. `TestStateIsCarried` was run in an x86 build with the `_other.go` files, by an overlay.
+At first every row that was not refused aborted in its restore, since the mending of divided areas needed such calls. Then 23 rows passed, 56 were refused before the freeze, 6 aborted after it, and 12 moved but failed their own check, of signals, waits, edges or areas. Those 18 are not mended.
 
 ## Clocks
 

@@ -2,8 +2,10 @@ package criu
 
 import (
 	"fmt"
+	"slices"
 
 	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/part/precopy"
 )
 
 // Some state is restored by calls that the restored process is made to make, which takes x86-64. Elsewhere its restore would
@@ -39,6 +41,7 @@ var restoredByCalls = []struct {
 	{"a file that is both open and mapped", countInProcesses(readJoinedMappings)},
 	{"a System V semaphore to undo", countInProcesses(readUndos)},
 	{"a System V segment that has been removed", countInProcesses(readRemovedSegments)},
+	{"a named semaphore that it has made", countInProcesses(readOwnSemaphores)},
 	{"a child with a lock", countChildrensLocks},
 	{"a one-shot epoll watch that has fired", countSpentSets},
 	{"a Unix socket that a child or another user than root has made", countOthersSockets},
@@ -100,4 +103,12 @@ func countOthersSockets(tree Tree, _ *hiddenView) (count int, _ error) {
 		return nil
 	})
 	return count, err
+}
+
+// readOwnSemaphores returns the mappings that remapSemaphores would replace.
+func readOwnSemaphores(s subject) ([]precopy.Mapping, error) {
+	mappings, err := s.mappings()
+	return slices.DeleteFunc(mappings, func(m precopy.Mapping) bool {
+		return !m.Shared || semaphoreName(s.pid, mappingLink(s.pid, m.Span)) == ""
+	}), err
 }

@@ -17,6 +17,9 @@ const largestOpened = 64 << 20
 
 // openDividers has CRIU map such areas as writable. It returns the calls by which the restored process closes them.
 func openDividers(image *mm.MmEntry) (calls []trace.Call) {
+	if !trace.Supported { // No process could make those calls.
+		return nil
+	}
 	for i := 1; i+1 < len(image.Vmas); i++ {
 		e := image.Vmas[i]
 		isClosed := e.GetProt()&(unix.PROT_WRITE|unix.PROT_EXEC) == 0

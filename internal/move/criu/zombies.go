@@ -81,7 +81,7 @@ func checkEndings(root int, wanted []ending) error {
 func withEndings(tree *Tree, images Images, all []ending, restore func() error) error {
 	var cut []ending
 	for _, e := range all {
-		if e.isCutShort() {
+		if e.isCutShort() && trace.Supported { // Otherwise checkEndings refuses it.
 			cut = append(cut, e)
 		}
 	}
