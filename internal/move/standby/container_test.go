@@ -124,6 +124,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"sleeping-threads", root},
 		{"tiles", nobody},
 		{"own-directory", root},
+		{"own-login", nobody},
 		{"quick-alarm", root},
 		{"slow-alarm", root},
 		{"signal-file", root},

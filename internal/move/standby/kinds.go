@@ -67,7 +67,8 @@ func newKinds() []namedKind {
 		{"kernel state", new(observerKind)}, // It only starts a snapshot, which takes a while.
 		{"survey", new(surveyKind)},
 		{"clocks", ofRoot{new(leadKind)}},
-		{"process", new(processKind)},  // It is early, since the others use its record.
+		{"process", new(processKind)}, // It is early, since the others use its record.
+		{"login", new(loginKind)},
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
 		{"threads", new(endedKind)},
 		{"files", new(fileKind)}, // They come before the pages, which a change to a mapped file could drop.

@@ -187,6 +187,18 @@ static void oom_score(void) {
 	FOR_EACH_QUESTION CHECK(read(fd = open("/proc/self/oom_score_adj", O_RDONLY), text, 8) == 4 && !memcmp(text, "777", 3) && !close(fd));
 }
 
+// The test's own login, if it has one, can be replaced only with CAP_AUDIT_CONTROL.
+static void own_login(void) {
+	char before[16] = "", now[16] = "";
+	int fd = open("/proc/self/loginuid", O_RDWR);
+	write(fd, "1000", 4), pread(fd, before, 15, 0), close(fd);
+	CHECK(!pthread_create(&(pthread_t){0}, 0, (void *(*)(void *))pause, 0));
+	FOR_EACH_QUESTION {
+		read(fd = open("/proc/self/loginuid", O_RDONLY), now, 15), close(fd);
+		CHECK(!strcmp(before, now));
+	}
+}
+
 static int new_file(const char *path, long size) {
 	int fd = open(path, O_CREAT | O_RDWR, 0600);
 	CHECK(!ftruncate(fd, size) && pwrite(fd, "file", 4, 0) == 4);
@@ -580,6 +592,7 @@ int main(int argc, char **argv) {
 	KIND(sleeping_threads);
 	KIND(tiles);
 	KIND(own_directory);
+	KIND(own_login);
 	KIND(quick_alarm);
 	KIND(slow_alarm);
 	KIND(signal_file);
