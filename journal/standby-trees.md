@@ -38,7 +38,8 @@ Any other child is cloned with `CLONE_VM`, which costs nothing however large its
 ## Wrong guesses, and what tests found
 
 - The first process that has an end of a socket pair is not always its maker, and `SO_PEERCRED` tells. The witness refused that.
-- This kernel sets bit 34 of a fork's memory flags if the forker's real user is not root. What it means is not known, so it is not declared. A child is forked by a thread with like credentials, and a non-root daemon whose parent has ended is refused.
+- The test machines' kernel sets bit 34 of an address space's flags if the real user who made it is not root. What that means is not known, so it is reproduced and not declared. The first guess was that only a fork sets it, until PostgreSQL behind `setpriv` was refused. A child is forked by a thread with like credentials, and a standby whose flags differ runs its program again as its source's user.
+- Apache maps `/dev/zero`, and under a `/dev` with `noexec` that area can never be executable. Only mapping `/dev/zero` gives the same.
 - A standby that had failed could not collect its children, which stayed as zombies of the first process. An independent test met that in 5 of 45 moves, as refusals in the freeze.
 - The same test found a tree that grew from 58 to 298 MiB. Its workers shared written pages of a file whose descriptor was still open, and the freeze maps such a file again in each process. The target now counts the shared pages that it copies, and refuses.
 - **A wrong answer, which an independent test found.** The check for a JVM's child ran only in CRIU's stop, so a standby moved one that was under 5 s old, and the JVM could no longer end it (`standby-moves-a-jvms-young-child`).

@@ -33,6 +33,7 @@ type birth struct {
 	// Program is empty if it stays a copy of the forker.
 	Program string
 	VDSO    sourceVDSO
+	Origin  memoryOrigin
 }
 
 const byFounder = 0
@@ -172,7 +173,7 @@ func (s *Source) planOwnBirth() error {
 		return inKind("children", err)
 	}
 	if len(copies) == 0 {
-		s.birth.Program, s.birth.VDSO = s.program, s.vdso
+		s.birth.Program, s.birth.VDSO, s.birth.Origin = s.program, s.vdso, s.origin()
 		return nil
 	}
 	inheritKinds(s.stages, forker.stages)
@@ -301,12 +302,10 @@ func (t *Standby) beBorn(b birth, forker *Standby) error {
 		if b.Program == "" {
 			return t.stayCopy(forker)
 		}
-		path := forker.stub.place([]byte(b.Program))
-		forker.stub.add(unix.SYS_EXECVE, path, forker.stub.placeWords(path, 0), 0)
-		if err := forker.stub.run(t.pid); err != nil { // The exec stops it as the end of the list would.
+		if err := forker.stub.exec(t.pid, b.Program); err != nil {
 			return err
 		}
-		return t.empty(b.VDSO)
+		return t.start(b.Program, b.VDSO, b.Origin)
 	})
 }
 

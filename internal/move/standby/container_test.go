@@ -37,6 +37,7 @@ func (c *container) run(how *syscall.ProcAttr) {
 	check(unix.Unshare(unix.CLONE_NEWNS))
 	check(unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
 	check(unix.Mount(c.volume, "/mnt", "", unix.MS_BIND, ""))
+	check(unix.Mount("", "/dev", "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_NOEXEC, ""))
 	if c.fill != nil {
 		c.fill()
 	}

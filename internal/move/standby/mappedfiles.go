@@ -202,6 +202,9 @@ func (f *targetFiles) settle(t *Standby) error {
 
 func (f *targetFiles) settleFile(t *Standby, root int, file *targetFile, areas []area) error {
 	if file.wanted.Object.Size != 0 {
+		if isMapped, err := mapFromZeroDevice(t, file, areas); isMapped || err != nil {
+			return err
+		}
 		return settleObject(t, file, areas)
 	}
 	if !t.frozen && slices.ContainsFunc(areas, func(a area) bool { return a.isShared() }) {

@@ -92,7 +92,7 @@ func (r *processRecord) state(e *Engine, pid int) (p processState, err error) {
 		IsSubreaper: r.IsSubreaper != 0, OOMScore: int16(r.OOMScore), OOMFloor: int16(r.OOMFloor),
 		Membarrier: membarrierCommands(r.Membarrier), ProtectionKeys: r.ProtectionKeys,
 		DumpFilter:       r.MemoryFlags & dumpFilterBits >> dumpFilterShift,
-		OtherMemoryFlags: r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | e.states.PassingMemoryFlags()),
+		OtherMemoryFlags: r.otherMemoryFlags(e),
 	}
 	if p.Root, err = os.Readlink(procPath(pid, "root")); err != nil {
 		return p, err
@@ -105,6 +105,10 @@ func (r *processRecord) state(e *Engine, pid int) (p processState, err error) {
 	}
 	p.Directory, err = resolve(pid, procPath(pid, "cwd"))
 	return p, err
+}
+
+func (r *processRecord) otherMemoryFlags(e *Engine) uint64 {
+	return r.MemoryFlags &^ (dumpableBits | dumpFilterBits | noHugePages | e.states.PassingMemoryFlags())
 }
 
 // membarrierCommands takes the kernel's MEMBARRIER_STATE_ flags, of which the even ones say that a registration is complete.

@@ -28,7 +28,8 @@ type preface struct {
 	// Kinds are the source's, as kindNames gives them.
 	Kinds []string
 	Identity
-	VDSO sourceVDSO
+	VDSO   sourceVDSO
+	Origin memoryOrigin
 }
 
 // SourceOptions are a caller's parts of a move.

@@ -120,6 +120,7 @@ func (tree *SourceTree) begin() error {
 		return err
 	}
 	p := preface{Format: format, Kinds: kindNames(), Identity: Identity{Program: tree.root.program, PID: first.id(), ReadAt: time.Now()}, VDSO: tree.root.vdso}
+	p.Origin = tree.root.origin()
 	tree.lineage.clockCode = p.VDSO.Tasks.code()
 	var err error
 	if p.Clocks, err = readClocks(first.pid); err != nil {

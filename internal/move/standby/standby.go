@@ -120,7 +120,7 @@ func (t *Standby) launch(p preface) error {
 	if err := takeHold(pid, unix.SIGTRAP); err != nil {
 		return err
 	}
-	return t.empty(p.VDSO)
+	return t.start(p.Program, p.VDSO, p.Origin)
 }
 
 // takeHold waits for the first stop of a process that the calling thread has begun to trace.
@@ -203,13 +203,19 @@ func (t *Standby) release() (failure error) {
 	return failure
 }
 
-func (t *Standby) close() {
+// closeMemory undoes open and empty.
+func (t *Standby) closeMemory() {
 	_ = t.memory.Close() // It may never have been opened.
 	closeDescriptor(t.pidfd)
-	t.closeWatchers()
 	if t.stub != nil {
 		t.stub.close()
 	}
+	t.pidfd, t.stub = -1, nil
+}
+
+func (t *Standby) close() {
+	t.closeMemory()
+	t.closeWatchers()
 	if t.tracer != nil {
 		t.tracer.end()
 	}

@@ -34,6 +34,8 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 		{"threads-children", nobody},
 		{"settings", root},
 		{"signalled-channel", nobody},
+		{"entrypoint", root},
+		{"zero-device", root},
 		{"successors", nobody},
 		{"shared-memory", nobody},
 		{"segments", root},

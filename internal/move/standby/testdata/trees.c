@@ -267,6 +267,27 @@ static void settings(void) {
 	stay_in_place();
 }
 
+// An entrypoint gives up root and runs its server, and so does a child of its.
+static void entrypoint(void) {
+	close(listener);
+	if (!member()) become(1001), run_again("stay-in-place");
+	CHECK(dup2(members[0], questions_in) >= 0);
+	become(1002), run_again("server");
+}
+
+static void server(void) {
+	members[member_count++] = dup(questions_in);
+	if (!member()) stay_in_place();
+	stay_in_place();
+}
+
+// Its /dev is mounted with noexec.
+static void zero_device(void) {
+	long *shared = mmap(0, page, RW, MAP_SHARED, open("/dev/zero", O_RDWR), 0);
+	if (!member()) FOR_EACH_QUESTION ++*shared;
+	FOR_EACH_QUESTION CHECK(*shared == count && mprotect(shared, page, RW | PROT_EXEC));
+}
+
 static char *map(long size, int flags, int filling) { return memset(mmap(0, size, RW, flags | MAP_ANONYMOUS, -1, 0), filling, size); }
 
 static int is_filled(const char *area, long size, char with) { return area[0] == with && !memcmp(area, area + 1, size - 1); }
@@ -384,7 +405,7 @@ int main(int argc, char **argv) {
 	program = argv[0];
 	if (getpid() == 1) {
 		int ends[2];
-		CHECK(!pipe(ends) && dup2(ends[0], answers_in) >= 0 && dup2(ends[1], answers_out) >= 0 && !close(ends[0]) && !close(ends[1]));
+		if (fcntl(answers_in, F_GETFD) < 0) CHECK(!pipe(ends) && dup2(ends[0], answers_in) >= 0 && dup2(ends[1], answers_out) >= 0 && !close(ends[0]) && !close(ends[1]));
 		listener = socket(AF_INET6, SOCK_STREAM, 0);
 		CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
 	}
@@ -405,6 +426,9 @@ int main(int argc, char **argv) {
 	KIND(divided_memory);
 	KIND(patched_file);
 	KIND(signalled_channel);
+	KIND(entrypoint);
+	KIND(server);
+	KIND(zero_device);
 	KIND(successors);
 	KIND(shared_memory);
 	KIND(segments);
