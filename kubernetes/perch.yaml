@@ -139,6 +139,45 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-spec}
 spec: {policyName: perch-spec, validationActions: [Deny]}
 ---
+# Says what a Service's field will not do here.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-services}
+spec:
+  failurePolicy: Ignore
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE], resources: [services]}
+  validations:
+  - expression: "object.spec.?externalTrafficPolicy.orValue('') != 'Local'"
+    message: with Perch, externalTrafficPolicy Local keeps clients on their node, but pods see that node's address and not the client's
+  - expression: "object.metadata.?annotations[?'perch.example/translate'].orValue('true') in ['true', 'false']"
+    message: the annotation perch.example/translate must be true or false, and is taken as true
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-services}
+spec: {policyName: perch-services, validationActions: [Warn]}
+---
+# See the network of eth1.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-host-ports}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  matchConditions:
+  - {name: own-network, expression: "!object.spec.?hostNetwork.orValue(false)"}
+  validations:
+  - expression: "object.spec.containers.all(c, c.?ports.orValue([]).all(p, !p.?hostIP.orValue('').contains(':')))"
+    message: with Perch, a hostPort answers only at its node's IPv4 addresses; leave hostIP out, or use a NodePort
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-host-ports}
+spec: {policyName: perch-host-ports, validationActions: [Deny]}
+---
 # Keeps an owner from replacing a pod that it has lent to a move, even while the controller is down.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
@@ -332,6 +371,10 @@ kind: Secret # The controller fills it.
 metadata: {name: perch-webhook, namespace: perch-system}
 ---
 apiVersion: v1
+kind: ConfigMap # The controller lists the hosts that are nodes in it, so as to retire those that are deleted.
+metadata: {name: perch-nodes, namespace: perch-system}
+---
+apiVersion: v1
 kind: Service
 metadata: {name: perch-webhook, namespace: perch-system}
 spec:
@@ -349,7 +392,7 @@ rules:
 - {apiGroups: [""], resources: [pods], verbs: [get, list, watch, create, patch, delete]}
 - {apiGroups: [""], resources: [pods/status], verbs: [patch]} # readiness gates
 - {apiGroups: [""], resources: [pods/eviction], verbs: [create]} # perch drain
-- {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # the taint of perch cordon
+- {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # Perch's taints, and its label for a twin's affinity
 - {apiGroups: [""], resources: [persistentvolumeclaims, namespaces], verbs: [get]}
 - {apiGroups: [node.k8s.io], resources: [runtimeclasses], verbs: [get]} # whether the setting names one
 # What a pod owns is handed to its twin.
@@ -380,6 +423,7 @@ kind: Role
 metadata: {name: perch-controller, namespace: perch-system}
 rules:
 - {apiGroups: [""], resources: [secrets], resourceNames: [perch-webhook], verbs: [get, update]}
+- {apiGroups: [""], resources: [configmaps], resourceNames: [perch-nodes], verbs: [get]}
 - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create, get, update]}
 - {apiGroups: [""], resources: [events], verbs: [create, patch]} # of elections
 ---
@@ -435,14 +479,16 @@ data:
     {"cniVersion": "1.0.0", "name": "perch", "plugins": [
       {"type": "perch", "cluster": "/etc/perch/cluster", "capabilities": {"io.kubernetes.cri.pod-annotations": true}}
     ]}
-  # eth1, which the node masquerades. It carries IPv4, and the Services that are left to kube-proxy.
+  # eth1, which the node masquerades. It carries IPv4, hostPorts, and the Services that are left to kube-proxy.
+  # A hostPort is for IPv4 alone, since a pod would answer an IPv6 client on eth0.
   20-node.conflist: |
     {"cniVersion": "1.0.0", "name": "node", "plugins": [
       {"type": "ptp", "ipMasq": true, "mtu": 1304, "ipam": {
         "type": "host-local",
         "ranges": [[{"subnet": "10.88.0.0/16"}], [{"subnet": "fd00:88::/64"}]],
         "routes": [{"dst": "0.0.0.0/0"}, {"dst": "fd00:96::/108"}]
-      }}
+      }},
+      {"type": "portmap", "capabilities": {"portMappings": true}, "conditionsV6": ["-s", "::/128"]}
     ]}
 ---
 apiVersion: apps/v1
@@ -485,7 +531,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: perch-services}
 rules:
-- {apiGroups: [""], resources: [services, namespaces, pods], verbs: [list, watch]}
+- {apiGroups: [""], resources: [services, namespaces, pods, nodes], verbs: [list, watch]}
 - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1

@@ -22,6 +22,8 @@ const (
 	MovingKey = pod.MovingKey
 	// FromKey names the node that a pod last left, and that its affinity therefore rules out.
 	FromKey = "perch.example/moved-from"
+	// NodeKey is the label by which that affinity names a node.
+	NodeKey = "perch.example/node"
 	// NameKey has the name that a pod between two hops will get back.
 	NameKey = "perch.example/name"
 	// RunsAsKey names that pod, on a record that has its name meanwhile. An admission policy refuses to delete such a

@@ -168,8 +168,13 @@ bugs:
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
     text: >-
-      A task that calls its own server on 0.0.0.0 by its own name is refused. Use `NAME.ipv4`.
-    scripts: [ipv4-server-refuses-its-own-task]
+      A task that calls its own server on 0.0.0.0 by its own name is refused. Use `NAME.ipv4`. So is a pod whose Service picks that pod itself. Have its server listen on `::`.
+    scripts: [ipv4-server-refuses-its-own-task, ipv4-server-is-refused-by-its-own-service]
+  - name: sidecar-proxy-never-sees-a-services-address
+    kind: other promise
+    text: >-
+      A service mesh's proxy in a pod is told the address of a Service's backend, and not the ClusterIP. Annotate the Service with `perch.example/translate: "false"`; a pod then cannot move while it has a connection to that.
+    scripts: [sidecar-proxy-never-sees-a-services-address]
   - name: readers-of-one-volume-cannot-move
     kind: other promise
     text: >-

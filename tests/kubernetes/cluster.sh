@@ -91,7 +91,7 @@ boot() {
   rm -rf /etc/{cni,containerd,perch} /opt/cni
   mkdir -p /etc/containerd /opt/cni/bin "$T/$1"/var/{lib,log,tmp}
   ln -s /run "$T/$1/var/run"
-  ln -s /usr/lib/cni/{ptp,host-local,loopback} /opt/cni/bin/
+  ln -s /usr/lib/cni/{ptp,host-local,loopback,portmap} /opt/cni/bin/
   for program in criu runc; do ln -sf "$(command -v $program)" /usr/local/sbin/ || true; done # unless that is where it is
   mount --bind "$T/$1/var" /var
   for setting in "${SYSCTLS[@]}"; do

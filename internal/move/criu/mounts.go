@@ -40,6 +40,8 @@ func (c *Container) Files() (all []files.Tree, err error) {
 				tree.Kind = files.Volume
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
+			} else if slices.Contains(m.noted.Claims, mount.Destination) {
+				tree.Kind = files.Shared
 			}
 			if mount.Source == m.boundSharedMemory() && len(c.usersOfSharedMemory(m)) == 1 {
 				tree.Allocate = m.charger.allocateOrOwe

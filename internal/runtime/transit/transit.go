@@ -89,6 +89,8 @@ type Container struct {
 	Was  string `json:"was,omitempty"`
 	// Provided are destinations of mounts that are not copied as such, since the target's runtime provides them.
 	Provided []string `json:"provided,omitempty"`
+	// Claims are destinations of writable mounts that it provides too, and that must prove to be the same storage.
+	Claims []string `json:"claims,omitempty"`
 	// Shared has, by name, directories of its pod's that are copied with it.
 	Shared map[string]string `json:"shared,omitempty"`
 	// SubPaths has, by destination, which directory of an emptyDir a mount shows.

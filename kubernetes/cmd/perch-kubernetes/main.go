@@ -131,7 +131,10 @@ func servicesCommand() *cobra.Command {
 			return err
 		}
 		mgr, err := manager.New(rest, manager.Options{Metrics: metrics.Options{BindAddress: "0"}, Cache: cache.Options{
-			ByObject: map[kube.Object]cache.ByObject{&corev1.Pod{}: {Field: fields.OneTermEqualSelector("spec.nodeName", cfg.Node)}},
+			ByObject: map[kube.Object]cache.ByObject{
+				&corev1.Pod{}:  {Field: fields.OneTermEqualSelector("spec.nodeName", cfg.Node)},
+				&corev1.Node{}: {Field: fields.OneTermEqualSelector("metadata.name", cfg.Node)},
+			},
 		}})
 		if err != nil {
 			return err

@@ -48,6 +48,8 @@ type Store interface {
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
 	CancelMove(context.Context, client.CancelMoveRequest) error
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
+	SwitchOffHosts(context.Context, client.SwitchOffManyRequest) (client.SwitchedOff, error)
+	RetireHosts(context.Context, client.CordonRequest) error
 	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)
 	ListDrains(context.Context, client.DrainFilter) iter.Seq2[client.DrainInfo, error]
 	GetDrain(context.Context, string) (client.DrainInfo, error)
@@ -71,6 +73,8 @@ type Controller struct {
 	turns  turns
 	// listing is held in listMoved.
 	listing sync.Mutex
+	// rosterError is the last that followNodes has logged.
+	rosterError string
 	// life ends when the process is told to stop. It gives up its lease only once the webhook has answered everyone.
 	life context.Context
 }

@@ -107,7 +107,7 @@ func TestATwinAvoidsOnlyTheNodeThatItLeaves(t *testing.T) {
 		p.Spec.NodeName = node
 		p, _ = twinOf(p, 7)
 		terms := p.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms
-		if len(terms) != 1 || len(terms[0].MatchFields) != 1 || terms[0].MatchFields[0].Values[0] != node {
+		if len(terms) != 1 || len(terms[0].MatchFields) != 0 || len(terms[0].MatchExpressions) != 1 || terms[0].MatchExpressions[0].Values[0] != node {
 			t.Fatalf("leaving %s, it requires %+v", node, terms)
 		}
 	}
@@ -131,11 +131,10 @@ func TestATwinShunsTheNodesThatHaveFailedItsMove(t *testing.T) {
 			var shunned []string
 			twin := w.twin()
 			for _, term := range twin.Spec.Affinity.NodeAffinity.PreferredDuringSchedulingIgnoredDuringExecution {
-				for _, r := range term.Preference.MatchFields {
+				for _, r := range term.Preference.MatchExpressions {
 					shunned = append(shunned, r.Values...)
 				}
 			}
-			shunned = slices.DeleteFunc(shunned, func(node string) bool { return node == shunMark })
 			if !slices.Equal(shunned, failed) {
 				w.Errorf("after failures on %v, its twin shuns %v", failed, shunned)
 			}

@@ -107,16 +107,19 @@ func (c *Controller) obstacleInVolume(ctx context.Context, p *corev1.Pod, v core
 		return "", nil
 	case v.PersistentVolumeClaim == nil:
 		return fmt.Sprintf("its volume %s belongs to its node", v.Name), nil
-	case !v.PersistentVolumeClaim.ReadOnly:
-		return fmt.Sprintf("its volume %s is persistent and writable, and two nodes would have it at once", v.Name), nil
 	}
 	var claim corev1.PersistentVolumeClaim
 	if err := c.api.Get(ctx, kube.ObjectKey{Namespace: p.Namespace, Name: v.PersistentVolumeClaim.ClaimName}, &claim); err != nil {
 		return "", err
-	} else if modes := claim.Spec.AccessModes; !slices.Contains(modes, corev1.ReadOnlyMany) && !slices.Contains(modes, corev1.ReadWriteMany) {
-		return fmt.Sprintf("its volume %s can be on only one node", v.Name), nil
 	}
-	return "", nil
+	readOnly, modes := v.PersistentVolumeClaim.ReadOnly, claim.Spec.AccessModes
+	switch {
+	case !slices.Contains(modes, corev1.ReadWriteMany) && (!readOnly || !slices.Contains(modes, corev1.ReadOnlyMany)):
+		return fmt.Sprintf("its volume %s can be on only one node, and a move needs it on two at once; use a claim that is ReadWriteMany", v.Name), nil
+	case !readOnly && claim.Spec.VolumeMode != nil && *claim.Spec.VolumeMode == corev1.PersistentVolumeBlock:
+		return fmt.Sprintf("its volume %s is a block device, which belongs to its node", v.Name), nil
+	}
+	return "", nil // The agents prove that a writable one is the same storage on both nodes.
 }
 
 // obstacleOnNode asks the agents, by a dry run of a drain that covers only this task. That is refused beside a real

@@ -21,7 +21,6 @@ import (
 // This file does in Kubernetes what the store's own state calls for: it follows cordons and drains, and clears up lost tasks.
 
 const (
-	cordonTaint = "perch.example/cordoned"
 	// drainRetry spaces the moves of a pod that keeps failing under perch drain.
 	drainRetry = 10 * time.Second
 	// tagSuffix ends the name of a pod's task once it has moved. Its node no longer owns it after a reboot.
@@ -30,14 +29,21 @@ const (
 
 func (c *Controller) followStore(ctx context.Context) error {
 	for said := ""; wait.For(ctx, time.Second); {
-		if err := errors.Join(c.followHosts(ctx), c.deleteLostTasks(ctx)); err == nil {
-			said = ""
-		} else if err.Error() != said {
-			said = err.Error()
-			log.FromContext(ctx).Error(err, "cannot follow the store; still trying")
-		}
+		logOnce(ctx, &said, errors.Join(c.followHosts(ctx), c.deleteLostTasks(ctx)), "cannot follow the store; still trying")
 	}
 	return nil
+}
+
+// logOnce logs an error, which may be nil, unless it is the one that was last said.
+func logOnce(ctx context.Context, said *string, err error, message string) {
+	if err == nil {
+		*said = ""
+		return
+	}
+	if err.Error() != *said {
+		*said = err.Error()
+		log.FromContext(ctx).Error(err, message)
+	}
 }
 
 func (c *Controller) tag(ctx context.Context, task client.Task, p *corev1.Pod) error {
@@ -49,7 +55,7 @@ func (c *Controller) tag(ctx context.Context, task client.Task, p *corev1.Pod) e
 }
 
 func (c *Controller) followHosts(ctx context.Context) error {
-	if err := c.taintCordoned(ctx); err != nil { // first, or a twin could be sent to another host of the drain
+	if err := c.followNodes(ctx); err != nil { // first, or a twin could be sent to another host of the drain
 		return err
 	}
 	var failed error
@@ -61,32 +67,6 @@ func (c *Controller) followHosts(ctx context.Context) error {
 			err = c.empty(ctx, drain.Members)
 		}
 		failed = errors.Join(failed, err)
-	}
-	return failed
-}
-
-// taintCordoned keeps the scheduler from the nodes at which the store would place no task.
-func (c *Controller) taintCordoned(ctx context.Context) error {
-	cordoned := map[string]bool{}
-	for h, err := range c.store.ListHosts(ctx, client.HostFilter{State: client.HostCordoned}) {
-		if err != nil {
-			return err
-		}
-		cordoned[h.Name] = true
-	}
-	var nodes corev1.NodeList
-	failed := c.cache.List(ctx, &nodes, kube.UnsafeDisableDeepCopy)
-	ours := func(t corev1.Taint) bool { return t.Key == cordonTaint }
-	for _, cached := range nodes.Items {
-		if cordoned[cached.Name] == slices.ContainsFunc(cached.Spec.Taints, ours) {
-			continue
-		}
-		node := cached.DeepCopy()
-		failed = errors.Join(failed, c.edit(ctx, node, func() {
-			if node.Spec.Taints = slices.DeleteFunc(node.Spec.Taints, ours); cordoned[node.Name] {
-				node.Spec.Taints = append(node.Spec.Taints, corev1.Taint{Key: cordonTaint, Effect: corev1.TaintEffectNoSchedule})
-			}
-		}))
 	}
 	return failed
 }
@@ -125,6 +105,5 @@ func (c *Controller) sendAway(ctx context.Context, p *corev1.Pod) error {
 
 // replaceable reports whether another node would get a pod like this one, with nothing missing.
 func replaceable(p *corev1.Pod) bool {
-	return metav1.GetControllerOf(p) != nil && !belongsToNode(p) && !finished(p) &&
-		!slices.ContainsFunc(p.Spec.Volumes, func(v corev1.Volume) bool { return v.EmptyDir != nil })
+	return metav1.GetControllerOf(p) != nil && !belongsToNode(p) && !finished(p) && !hasEmptyDir(p)
 }

@@ -39,6 +39,8 @@ func (m *move) place(ctx context.Context) error {
 		m.enter(api.Undoing, "its twin was deleted")
 	case m.to.Status.Phase == corev1.PodFailed:
 		m.tryElsewhere("its twin failed: " + m.to.Status.Message)
+	case m.to.Spec.NodeName == m.from.Spec.NodeName: // The scheduler had yet to see that node's label.
+		m.enter(api.Undoing, "its twin was given its own node")
 	case outdated(m.from, m.to):
 		m.remake()
 	case difference(m.from, m.to) != "":
@@ -80,6 +82,9 @@ func (m *move) newTwin() (*corev1.Pod, error) {
 func (m *move) createTwin(ctx context.Context) error {
 	twin, err := m.newTwin()
 	if err != nil {
+		return err
+	}
+	if err := m.labelNodes(ctx, append([]string{m.from.Spec.NodeName}, m.Status.FailedNodes...)); err != nil {
 		return err
 	}
 	switch err := m.api.Create(ctx, twin); {
@@ -254,46 +259,6 @@ func arrivalOf(p *corev1.Pod, id addr.ID) pod.Arrival {
 
 func containers(p *corev1.Pod) []corev1.Container {
 	return slices.Concat(p.Spec.InitContainers, p.Spec.Containers)
-}
-
-// avoid rules a node out, in the place of the one that the pod's last move did. An address has one sandbox on a node.
-func avoid(spec *corev1.PodSpec, node, last string) {
-	spec.Affinity = cmp.Or(spec.Affinity, &corev1.Affinity{})
-	spec.Affinity.NodeAffinity = cmp.Or(spec.Affinity.NodeAffinity, &corev1.NodeAffinity{})
-	required := &spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution
-	*required = cmp.Or(*required, &corev1.NodeSelector{NodeSelectorTerms: make([]corev1.NodeSelectorTerm, 1)})
-	for i, term := range (*required).NodeSelectorTerms {
-		fields := slices.DeleteFunc(term.MatchFields, func(r corev1.NodeSelectorRequirement) bool {
-			return r.Operator == corev1.NodeSelectorOpNotIn && slices.Equal(r.Values, []string{last})
-		})
-		(*required).NodeSelectorTerms[i].MatchFields = append(fields, corev1.NodeSelectorRequirement{
-			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
-		})
-	}
-}
-
-// shunMark is no node's name. It tells the preference that shun adds from one that the pod's owner wrote.
-const shunMark = "failed-moves.perch.example"
-
-// shun has the scheduler prefer any other node to these, in the place of those that the pod's last move shunned. It does
-// not rule them out, since a failure may pass, and there may be no other node.
-func shun(affinity *corev1.NodeAffinity, nodes []string) {
-	const greatestWeight = 100
-	ours := func(t corev1.PreferredSchedulingTerm) bool {
-		return slices.ContainsFunc(t.Preference.MatchFields, func(r corev1.NodeSelectorRequirement) bool { return slices.Contains(r.Values, shunMark) })
-	}
-	preferred := &affinity.PreferredDuringSchedulingIgnoredDuringExecution
-	*preferred = slices.DeleteFunc(*preferred, ours)
-	if len(nodes) == 0 {
-		return
-	}
-	term := corev1.PreferredSchedulingTerm{Weight: greatestWeight}
-	for _, node := range append(slices.Clone(nodes), shunMark) { // The API takes one name in each requirement.
-		term.Preference.MatchFields = append(term.Preference.MatchFields, corev1.NodeSelectorRequirement{
-			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
-		})
-	}
-	*preferred = append(*preferred, term)
 }
 
 // difference says how a twin is unfit to take a pod, if that is known yet. It has passed admission anew, and tags may have moved.

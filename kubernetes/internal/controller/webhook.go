@@ -61,12 +61,27 @@ func (c *Controller) policy(p *corev1.Pod) api.Policy {
 	switch chosen := api.Policy(p.Annotations[api.PolicyKey]); {
 	case !alive(p) || p.Status.Phase != corev1.PodRunning || belongsToNode(p):
 		return api.Never
+	case hasCrashed(p) && !hasEmptyDir(p) && !inMove(p): // It has no process to move, and a restart keeps none of its files.
+		return api.Never
 	case chosen != "":
 		return chosen
 	case c.runsUnderPerch(p) && !p.Spec.HostNetwork:
 		return c.Default
 	}
 	return api.Never
+}
+
+// hasCrashed reports whether each of a pod's containers has ended, and none has started again.
+func hasCrashed(p *corev1.Pod) bool {
+	hasEnded := func(s corev1.ContainerStatus) bool {
+		return s.State.Terminated != nil || s.State.Waiting != nil && s.LastTerminationState.Terminated != nil
+	}
+	all := slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses)
+	return len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(all, func(s corev1.ContainerStatus) bool { return !hasEnded(s) })
+}
+
+func hasEmptyDir(p *corev1.Pod) bool {
+	return slices.ContainsFunc(p.Spec.Volumes, func(v corev1.Volume) bool { return v.EmptyDir != nil })
 }
 
 // belongsToNode reports whether a pod is a DaemonSet's, or a static one.

@@ -62,7 +62,7 @@ func (w *world) evicts(name, eviction string, code int32, words string) {
 func TestEvictions(t *testing.T) {
 	fixed := func(p *corev1.Pod) { p.Spec.Containers[0].Ports = []corev1.ContainerPort{{HostPort: 80}} }
 	persistent := func(p *corev1.Pod) {
-		p.Spec.Volumes = []corev1.Volume{{Name: "disk", VolumeSource: corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{}}}}
+		p.Spec.Volumes = []corev1.Volume{{Name: "disk", VolumeSource: corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{ClaimName: "disk"}}}}
 	}
 	for name, c := range map[string]struct {
 		policy, options string
@@ -76,7 +76,7 @@ func TestEvictions(t *testing.T) {
 		"opted out":              {policy: "never", code: 200},
 		"misspelt":               {policy: "yes", code: 429, words: "must be always, prefer or never"},
 		"unmovable":              {change: fixed, code: 429, words: "cannot move: its container db has a port of the node"},
-		"with a disk":            {change: persistent, code: 429, words: "its volume disk is persistent"},
+		"with a disk":            {change: persistent, code: 429, words: "its volume disk can be on only one node"},
 		"unmovable, and willing": {policy: "prefer", change: fixed, code: 200, words: "a port of the node"},
 		"dry":                    {options: `"dryRun": ["All"]`, code: 200, words: "would be moved"},
 		"of an earlier pod":      {options: `"preconditions": {"uid": "earlier"}`, code: 404, words: "has gone"},
@@ -84,6 +84,10 @@ func TestEvictions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, "ReplicaSet")
+				w.must(w.Create(t.Context(), &corev1.PersistentVolumeClaim{
+					ObjectMeta: metav1.ObjectMeta{Namespace: key.Namespace, Name: "disk"},
+					Spec:       corev1.PersistentVolumeClaimSpec{AccessModes: []corev1.PersistentVolumeAccessMode{corev1.ReadWriteOnce}},
+				}))
 				w.change(func(p *corev1.Pod) { p.Annotations = map[string]string{api.PolicyKey: c.policy} })
 				if c.change != nil {
 					w.change(c.change)

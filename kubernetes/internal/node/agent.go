@@ -63,36 +63,49 @@ func Run(ctx context.Context, cfg Config) error {
 	files, err := cfg.read()
 	if err != nil {
 		return err
-	} else if err := isolate(files); err != nil {
+	}
+	networks, err := readDir(cfg.Networks, cfg.CNIConf, 0o644)
+	if err != nil {
+		return err
+	}
+	if err := isolate(networks); err != nil {
 		return fmt.Errorf("keep pods from each other's eth1, which needs nftables: %w", err)
 	}
 	return spare.Thread(func() error {
-		if err := enterNode(); err != nil {
-			return fmt.Errorf("enter the node's namespaces, which needs hostPID and privilege: %w", err)
-		}
-		for _, f := range files {
-			if err := f.install(); err != nil {
-				return err
-			}
+		if err := installOnNode(files); err != nil {
+			return err
 		}
 		clear(files)
+		go installOnceReady(ctx, cfg.Agent, networks)
 		go keepStandingBy(ctx, cfg.Agent) // The node's network must not depend on that.
 		return keepRunning(ctx, cfg.Args)
 	})
 }
 
-// read lists the networks last, since they make the node ready.
+// installOnNode leaves the calling thread in the node's namespaces.
+func installOnNode(files []file) error {
+	if err := enterNode(); err != nil {
+		return fmt.Errorf("enter the node's namespaces, which needs hostPID and privilege: %w", err)
+	}
+	for _, f := range files {
+		if err := f.install(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read lists all that the agent needs.
 func (cfg Config) read() ([]file, error) {
 	program, err := os.ReadFile(cfg.Binary)
 	self, selfErr := os.ReadFile(cfg.Self)
 	keys, keysErr := readDir(cfg.Keys, keysDir, 0o600)
-	networks, networksErr := readDir(cfg.Networks, cfg.CNIConf, 0o644)
 	return slices.Concat([]file{
 		{binary, program, 0o755},
 		{standbyBinary, self, 0o755},
 		{filepath.Join(filepath.Dir(binary), wrapper.Name), []byte(binary), os.ModeSymlink},
 		{filepath.Join(cfg.CNIBin, "perch"), []byte(binary), os.ModeSymlink},
-	}, keys, networks), errors.Join(err, selfErr, keysErr, networksErr)
+	}, keys), errors.Join(err, selfErr, keysErr)
 }
 
 func readDir(from, to string, mode os.FileMode) (files []file, failed error) {

@@ -10,7 +10,8 @@ import (
 	"perch.example/perch/kubernetes/internal/forward"
 )
 
-// isolate has the node forward only answers to its pods' eth1. That is for the way out, and would lead round Perch's tenants.
+// isolate has the node forward only answers to its pods' eth1, and what comes for a hostPort. That device is for the way
+// out, and would lead round Perch's tenants.
 func isolate(files []file) error {
 	var matches []forward.Match
 	for _, f := range files {
@@ -19,7 +20,7 @@ func isolate(files []file) error {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 		for _, subnet := range subnets {
-			matches = append(matches, forward.Unasked(subnet))
+			matches = append(matches, slices.Concat(forward.To(subnet), forward.Unasked(), forward.Redirected(false)))
 		}
 	}
 	return forward.Drop("eth1", matches...)

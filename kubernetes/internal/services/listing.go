@@ -25,9 +25,12 @@ func listingOf(services []corev1.Service, all []discoveryv1.EndpointSlice) listi
 	for _, s := range services {
 		own := endpoints[kube.ObjectKeyFromObject(&s)]
 		for f, port := range frontends(&s) {
-			serving := Config{}.backends(port, false, own)
-			for b := range listed(port, own) {
+			serving := backends(port.name, everywhere, own)
+			for b := range listed(port.name, own) {
 				_, l[pairing{f, b}] = slices.BinarySearchFunc(serving, b, netip.AddrPort.Compare)
+			}
+			if port.clusterIP.IsValid() { // which is the backend of an external address that is left to kube-proxy
+				l[pairing{f, port.clusterIP}] = true
 			}
 		}
 	}

@@ -24,6 +24,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/kubernetes/internal/forward"
 )
 
 // Config describes a node.
@@ -38,6 +39,8 @@ type Config struct {
 
 	// apart says that the cluster has tenants.
 	apart bool
+	// zone is the node's.
+	zone string
 }
 
 // A frontend is one port of a Service.
@@ -52,7 +55,7 @@ type table map[frontend][]netip.AddrPort
 var protocols = map[corev1.Protocol]uint32{corev1.ProtocolTCP: unix.IPPROTO_TCP, corev1.ProtocolUDP: unix.IPPROTO_UDP}
 
 // Run keeps the kernel's table up to date until ctx ends. The last one stays in force until the next Run, or Remove.
-// The cache has only this node's pods.
+// The cache has only this node and its pods.
 func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error {
 	changed := make(chan struct{}, 1)
 	poke := func(any) {
@@ -61,7 +64,7 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		default:
 		}
 	}
-	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}, &corev1.Namespace{}, &corev1.Pod{}} {
+	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}, &corev1.Namespace{}, &corev1.Pod{}, &corev1.Node{}} {
 		informer, err := from.GetInformer(ctx, kind)
 		if err != nil {
 			return err
@@ -70,6 +73,10 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		if _, err := informer.AddEventHandler(handler); err != nil {
 			return err
 		}
+	}
+	// kube-proxy keeps the client's address under externalTrafficPolicy: Local, but a node may send pods only its own.
+	if err := forward.Masquerade("outsiders", slices.Concat(forward.To(addr.Prefix()), forward.Redirected(true))); err != nil {
+		return fmt.Errorf("let outside clients reach pods: %w", err)
 	}
 	k, err := newKernel()
 	if err != nil {
@@ -83,6 +90,9 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		var services corev1.ServiceList
 		var endpoints discoveryv1.EndpointSliceList
 		was := cfg.apart
+		if cfg.zone, err = zoneOf(ctx, from, cfg.Node); err != nil {
+			return err
+		}
 		if cfg.apart, err = hasTenants(ctx, from); err != nil {
 			return err
 		} else if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
@@ -134,20 +144,6 @@ func byService(all []discoveryv1.EndpointSlice) map[types.NamespacedName][]disco
 	return sorted
 }
 
-// frontends yields those of a Service that can be translated, with their ports' names.
-func frontends(s *corev1.Service) iter.Seq2[frontend, string] {
-	return func(yield func(frontend, string) bool) {
-		for _, text := range s.Spec.ClusterIPs {
-			ip, _ := netip.ParseAddr(text)
-			for _, port := range s.Spec.Ports {
-				if protocol, known := protocols[port.Protocol]; known && ip.Is6() && !yield(frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocol}, port.Name) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // listed yields the backends of a port, in whatever state.
 func listed(port string, endpoints []discoveryv1.EndpointSlice) iter.Seq2[netip.AddrPort, discoveryv1.Endpoint] {
 	return func(yield func(netip.AddrPort, discoveryv1.Endpoint) bool) {
@@ -167,9 +163,32 @@ func listed(port string, endpoints []discoveryv1.EndpointSlice) iter.Seq2[netip.
 
 func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointSlice) table {
 	t, endpoints := table{}, byService(all)
+	// Two Services may claim an external address, and the first by name gets it. None gets another's ClusterIP.
+	external, taken := table{}, map[netip.Addr]bool{}
+	slices.SortFunc(services, func(a, b corev1.Service) int {
+		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
+	})
 	for _, s := range services {
-		if cfg.apart || s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP { // Affinity is state that a node would hold.
-			cfg.addPorts(t, &s, endpoints[kube.ObjectKeyFromObject(&s)])
+		for f, port := range frontends(&s) {
+			backends, translated := cfg.translate(&s, port, endpoints[kube.ObjectKeyFromObject(&s)])
+			_, claimed := external[f]
+			switch {
+			case !port.clusterIP.IsValid():
+				taken[f.Addr()] = true
+				if translated {
+					t[f] = backends
+				}
+			case claimed:
+			case translated:
+				external[f] = backends
+			default: // A pod has a route to kube-proxy only for ClusterIPs.
+				external[f] = []netip.AddrPort{port.clusterIP}
+			}
+		}
+	}
+	for f, backends := range external {
+		if !taken[f.Addr()] {
+			t[f] = backends
 		}
 	}
 	return t
@@ -188,28 +207,32 @@ func affine(services []corev1.Service) map[frontend]bool {
 	return all
 }
 
-func (cfg Config) addPorts(t table, s *corev1.Service, endpoints []discoveryv1.EndpointSlice) {
+// translate returns a port's backends, or false if it is left to kube-proxy.
+func (cfg Config) translate(s *corev1.Service, port servicePort, endpoints []discoveryv1.EndpointSlice) ([]netip.AddrPort, bool) {
+	// Affinity is state that a node would hold.
+	if !cfg.apart && (s.Spec.SessionAffinity == corev1.ServiceAffinityClientIP || s.Annotations[translateKey] == "false") {
+		return nil, false
+	}
 	unreachable := func(b netip.AddrPort) bool {
 		return !addr.Prefix().Contains(b.Addr()) && !slices.ContainsFunc(cfg.Outside, func(p netip.Prefix) bool { return p.Contains(b.Addr()) })
 	}
-	local := s.Spec.InternalTrafficPolicy != nil && *s.Spec.InternalTrafficPolicy == corev1.ServiceInternalTrafficPolicyLocal
-	for f, port := range frontends(s) {
-		backends := cfg.backends(port, local, endpoints)
-		if cfg.apart && slices.ContainsFunc(backends, func(b netip.AddrPort) bool { return addr.Prefix().Contains(b.Addr()) }) {
-			backends = slices.DeleteFunc(backends, unreachable)
-		}
-		if !slices.ContainsFunc(backends, unreachable) {
-			t[f] = backends
-		}
+	usable := cfg.hinted(port.name, endpoints)
+	if policy := s.Spec.InternalTrafficPolicy; policy != nil && *policy == corev1.ServiceInternalTrafficPolicyLocal && !port.clusterIP.IsValid() {
+		usable = cfg.onNode
 	}
+	all := backends(port.name, usable, endpoints)
+	if cfg.apart && slices.ContainsFunc(all, func(b netip.AddrPort) bool { return addr.Prefix().Contains(b.Addr()) }) {
+		all = slices.DeleteFunc(all, unreachable)
+	}
+	return all, !slices.ContainsFunc(all, unreachable)
 }
 
 // backends returns those that are ready or, as kube-proxy does if there are none, those that still serve as they end.
-func (cfg Config) backends(port string, local bool, endpoints []discoveryv1.EndpointSlice) []netip.AddrPort {
+func backends(port string, usable reach, endpoints []discoveryv1.EndpointSlice) []netip.AddrPort {
 	var ready, ending []netip.AddrPort
 	for backend, e := range listed(port, endpoints) {
 		switch is := e.Conditions; {
-		case local && *cmp.Or(e.NodeName, new("")) != cfg.Node:
+		case !usable(e):
 		case *cmp.Or(is.Ready, new(true)):
 			ready = append(ready, backend)
 		case *cmp.Or(is.Serving, new(true)) && *cmp.Or(is.Terminating, new(false)):

@@ -33,5 +33,6 @@ func keepApart(apart bool) error {
 		return forward.Drop(chain)
 	}
 	fromPod := forward.Match{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("veth")}}
-	return forward.Drop(chain, append(fromPod, forward.Unasked(addr.Prefix())...))
+	toHostPort := forward.Match{&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("veth")}}
+	return forward.Drop(chain, slices.Concat(fromPod, forward.To(addr.Prefix()), forward.Unasked()), slices.Concat(fromPod, toHostPort, forward.Unasked()))
 }

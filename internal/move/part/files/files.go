@@ -30,6 +30,9 @@ const (
 	Volume
 	// Bind is a path of the machine's, which is the same at the target. It is never deleted.
 	Bind
+	// Shared is storage that each machine mounts at a path of its own, as for a pod's claim. It is never copied: the move is
+	// refused unless both prove that they have the same.
+	Shared
 )
 
 // A Tree is a directory, or one file, that a container sees.

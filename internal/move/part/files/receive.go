@@ -347,6 +347,8 @@ func (r *Receiver) addPlace(ctx context.Context, m message) (err error) {
 	}
 	if p.flags.has(flagPrivate) {
 		err = r.locatePrivate(p)
+	} else if p.flags.has(flagKeyed) {
+		err = r.locateShared(ctx, p)
 	} else if !isAbsolute(m.path) {
 		err = malformed(m)
 	} else if err = r.locate(ctx, p); err == nil && !p.shared {

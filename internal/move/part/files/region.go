@@ -47,6 +47,9 @@ func (r *region) stat() (status, error) {
 // An alias is another path by which a container mounts a part of a region.
 type alias struct{ given, rel string }
 
+// afterBinds marks the regions that a target finds by their keys, which it can do only once every Bind is in place.
+const afterBinds = flagPrivate | flagKeyed
+
 // regionsOf divides a container's trees at mounts, and joins those that overlap. The machine's paths come first.
 func regionsOf(trees []Tree, mounts mountTable) ([]*region, error) {
 	var all []*region
@@ -75,7 +78,7 @@ func regionsOf(trees []Tree, mounts mountTable) ([]*region, error) {
 			outer.aliases = append(outer.aliases, alias{r.given, rel})
 		}
 	}
-	slices.SortStableFunc(kept, func(a, b *region) int { return cmp.Compare(a.flags&flagPrivate, b.flags&flagPrivate) })
+	slices.SortStableFunc(kept, func(a, b *region) int { return cmp.Compare(a.flags&afterBinds, b.flags&afterBinds) })
 	return kept, nil
 }
 
@@ -93,7 +96,7 @@ func (r *region) covers(path string) bool {
 }
 
 func (t Tree) regions(mounts mountTable) ([]*region, error) {
-	if t.Top == nil && !filepath.IsAbs(t.Path) || t.Kind < Own || t.Kind > Bind {
+	if t.Top == nil && !filepath.IsAbs(t.Path) || t.Kind < Own || t.Kind > Shared {
 		return nil, fmt.Errorf("%q, of kind %d, is no tree of files", t.Path, t.Kind)
 	}
 	at, err := t.root()
@@ -101,6 +104,9 @@ func (t Tree) regions(mounts mountTable) ([]*region, error) {
 		return nil, err
 	}
 	r := &region{root: at, given: t.Key, flags: flagIf(t.ReadOnly, flagReadOnly), upper: t.Upper, exclusive: t.Kind == Volume || t.Kind == Bind}
+	if t.Kind == Shared {
+		return []*region{r.onlyShared()}, checkNoMountIn(r.path, mounts)
+	}
 	if t.Kind == Bind {
 		r.given = filepath.Clean(t.Path)
 	} else {
@@ -117,10 +123,10 @@ func (t Tree) regions(mounts mountTable) ([]*region, error) {
 		return nil, nil
 	}
 	all := []*region{r}
+	if t.Kind == Volume {
+		return all, checkNoMountIn(r.path, mounts)
+	}
 	for _, point := range mounts.under(r.path) {
-		if t.Kind == Volume {
-			return nil, obstacle("unmount it, or give it to the container as a mount of its own", "a file system is mounted at %s, inside a volume", filepath.Join(r.path, point))
-		}
 		nested, err := Tree{Path: filepath.Join(t.Path, point), Kind: Bind, ReadOnly: t.ReadOnly}.regions(mounts)
 		if err != nil {
 			return nil, err
@@ -130,13 +136,27 @@ func (t Tree) regions(mounts mountTable) ([]*region, error) {
 	return all, nil
 }
 
+func checkNoMountIn(volume string, mounts mountTable) error {
+	if points := mounts.under(volume); len(points) > 0 {
+		return obstacle("unmount it, or give it to the container as a mount of its own", "a file system is mounted at %s, inside a volume", filepath.Join(volume, points[0]))
+	}
+	return nil
+}
+
+// onlyShared makes it the region of a Shared tree.
+func (r *region) onlyShared() *region {
+	r.flags |= flagKeyed
+	r.refusal = obstacle("give both nodes one server's storage", "the target cannot prove that its volume is the same storage as %s", r.path)
+	return r
+}
+
 // root leaves the way to a private tree as it is, since that may pass through another process's root.
 func (t Tree) root() (root, error) {
 	if t.Top != nil {
 		return root{path: fdPath(int(t.Top.Fd())), trusted: true, detached: true}, nil
 	}
 	s, err := lstat(t.Path)
-	if err != nil || t.Kind != Bind && t.Kind != Volume && s.kind() != unix.S_IFLNK {
+	if err != nil || t.Kind < Volume && s.kind() != unix.S_IFLNK {
 		return root{path: filepath.Clean(t.Path), trusted: true}, err
 	}
 	path, err := filepath.EvalSymlinks(t.Path)

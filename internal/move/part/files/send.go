@@ -261,6 +261,9 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (err error
 	if err := p.mirror(names); err != nil {
 		return err
 	}
+	if err := s.writeBack(); err != nil {
+		return err
+	}
 	if s.leaves = final && len(s.leftovers()) > 0; s.leaves {
 		s.recordErr = s.task.Ledger.addUnsettled(s.history[len(s.history)-1]) // a full disk must not keep the task here
 	}

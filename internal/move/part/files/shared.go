@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,6 +55,25 @@ func (p *place) judgePrivate() error {
 		return err
 	}
 	return obstacle("give each host's runtime storage of its own", "both hosts keep the container's own files in one %s", p.path)
+}
+
+// locateShared finds a Shared tree. Unless that proves to be the source's, the source's refusal ends the move.
+func (r *Receiver) locateShared(ctx context.Context, p *place) error {
+	if r.task.Trees == nil {
+		return errors.New("a program has no volume of a runtime's")
+	}
+	trees, err := r.trees()
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(trees, func(t Tree) bool { return t.Key == p.given && t.Kind == Shared })
+	if i < 0 {
+		return fmt.Errorf("the target has not mounted the container's volume %.200q", p.given)
+	}
+	if p.root, err = trees[i].root(); err != nil {
+		return err
+	}
+	return r.judge(ctx, p)
 }
 
 // judge finds whether a place among the machine's files is shared, or in doubt.

@@ -52,6 +52,7 @@ func showProbeLate(t *testing.T, m *move) {
 func TestStorageIsSharedOrChangedOnlyByProof(t *testing.T) {
 	needs(t, "bindfs")
 	bind, readOnly, volume := Tree{Kind: Bind}, Tree{Kind: Bind, ReadOnly: true}, Tree{Kind: Volume}
+	claim := Tree{Kind: Shared}
 	for name, c := range map[string]struct {
 		tree           Tree
 		source, target string
@@ -84,6 +85,11 @@ func TestStorageIsSharedOrChangedOnlyByProof(t *testing.T) {
 		"a volume that the target serves": {volume, "share data", "local data", nil, "on fuse"},
 		"a volume that the source serves": {volume, "local data", "share data", nil, "on fuse"},
 		"a volume under one kernel":       {volume, "local data", "local data", nil, "both hosts keep"},
+		"a claim on one share":            {claim, "share data", "share data", nil, ""},
+		"a claim under one kernel":        {claim, "local data", "local data", nil, ""},
+		"a claim that the source serves":  {claim, "local data", "share data", nil, ""},
+		"a claim on two shares":           {claim, "share data", "share copy", nil, "the same storage"},
+		"a claim on two disks":            {claim, "local data", "local empty", nil, "the same storage"},
 		"a store that the source serves":  {Tree{Kind: Own}, "local data", "share data", asRelease6, "on fuse"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -131,6 +137,32 @@ func TestStorageIsSharedOrChangedOnlyByProof(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhatTheSourceHasCachedReachesASharesServer(t *testing.T) {
+	needs(t, "bindfs")
+	if !isolated(t) {
+		return
+	}
+	server := fill(t, t.TempDir(), "db", "old")
+	a, b := pair(t, Tree{Kind: Bind})
+	mountShare(t, server, a.dir, "")
+	mountShare(t, server, b.dir, "")
+	db, err := os.OpenFile(a.dir+"/db", os.O_RDWR, 0)
+	must(t, err)
+	defer db.Close()
+	mapped, err := unix.Mmap(int(db.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	defer func() { _ = unix.Munmap(mapped) }()
+
+	m := begin(a, b)
+	must(t, m.step(false))
+	copy(mapped, "new")
+	must(t, m.step(true))
+	if seen, err := os.ReadFile(b.dir + "/db"); string(seen) != "new" {
+		t.Errorf("the target reads %q (%v)", seen, err)
+	}
+	m.commit(t)
 }
 
 func TestAShareInsideAnArrivingTreeIsLeftAlone(t *testing.T) {

@@ -102,6 +102,9 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 		}
 		return nil, err
 	}
+	if r.flags.has(flagKeyed) { // whose path at the target only a move has
+		return nil, nil
+	}
 	if r.refusal != nil {
 		return []claim{{r.given, top.inode, 0, *r.refusal, false}}, nil
 	}

@@ -66,6 +66,7 @@ const (
 	flagFinal                      // the task has stopped or, in a journal, the file is not being written
 	flagReserved                   // a file whose holes have room allocated; release 0.5 knows no other way to say so
 	flagOptional                   // one for which any that the target has will do; release 0.5 wants an equal one
+	flagKeyed                      // a region of the kind Shared; release 0.6 refuses it, since its key is no path
 )
 
 func (f flags) has(other flags) bool { return f&other != 0 }

@@ -47,9 +47,7 @@ func (v *volumes) sort(c *transit.Container, uid string, mounts []specs.Mount) e
 		}
 		switch parts := strings.Split(rest, "/"); {
 		case len(parts) > 2 && parts[0] == "volumes":
-			if err := sortVolume(c, m, parts[1]); err != nil {
-				return err
-			}
+			sortVolume(c, m, parts[1])
 		case len(parts) > 2 && parts[0] == "volume-subpaths":
 			if err := v.sortSubPath(c, m, parts[1]); err != nil {
 				return err
@@ -68,12 +66,12 @@ func isImageVolume(container string, m specs.Mount) bool {
 	return strings.HasSuffix(filepath.Dir(m.Source), "/containers/"+container+"/volumes")
 }
 
-func sortVolume(c *transit.Container, m specs.Mount, plugin string) error {
+func sortVolume(c *transit.Container, m specs.Mount, plugin string) {
 	if !slices.Contains(copiedPlugins, plugin) && !slices.Contains(nodePlugins, plugin) && !runc.IsReadOnly(m) {
-		return fmt.Errorf("can write to the volume at %s, which two nodes would have at once", m.Destination)
+		c.Claims = append(c.Claims, m.Destination)
+		return
 	}
 	c.Provided = append(c.Provided, m.Destination)
-	return nil
 }
 
 func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) error {
@@ -96,7 +94,8 @@ func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) 
 			return fmt.Errorf("has lost its subPath at %s: %w", m.Destination, err)
 		}
 	}
-	return sortVolume(c, m, plugin)
+	sortVolume(c, m, plugin)
+	return nil
 }
 
 // noteSubPath asks the kernel, since a mount follows its directory through a rename.

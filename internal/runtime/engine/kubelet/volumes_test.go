@@ -30,7 +30,7 @@ func TestWhatAMoveDoesWithEachMount(t *testing.T) {
 		{dir + "volume-subpaths/conf/c/1", "ro", "provided [/at], carried [data]"},
 		{dir + "volume-subpaths/data/c/0/file", "rw", "a single file of an emptyDir"},
 		{dir + "volumes/kubernetes.io~csi/disk/mount", "ro", "provided [/at]"},
-		{dir + "volumes/kubernetes.io~csi/disk/mount", "rw", "two nodes would have"},
+		{dir + "volumes/kubernetes.io~csi/disk/mount", "rw", "claims [/at], private [], provided []"},
 		{"/run/containerd/cri/sandboxes/id/shm", "rw", "private [/at]"},
 		{"/var/lib/containerd/cri/containers/id/volumes/1", "rw", "private [/at]"},
 		{"/srv/data", "ro", "private [], provided [], carried []: <nil>"},
@@ -38,7 +38,7 @@ func TestWhatAMoveDoesWithEachMount(t *testing.T) {
 	} {
 		v, noted := volumes{mounts: mounted(c.source, "/")}, transit.Container{Ref: transit.Ref{ID: "id"}}
 		err := v.sort(&noted, "uid", []specs.Mount{{Type: "bind", Source: c.source, Destination: "/at", Options: []string{c.option}}})
-		if got := fmt.Sprintf("private %v, provided %v, carried %v: %v", noted.Private, noted.Provided, slices.Sorted(maps.Keys(v.carried())), err); !strings.Contains(got, c.want) {
+		if got := fmt.Sprintf("claims %v, private %v, provided %v, carried %v: %v", noted.Claims, noted.Private, noted.Provided, slices.Sorted(maps.Keys(v.carried())), err); !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", c.source, got, c.want)
 		}
 	}

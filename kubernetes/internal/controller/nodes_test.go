@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/client/fake"
+
+	"perch.example/perch/client"
+	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/kubernetes/internal/settings"
+)
+
+// A fleet is a store's hosts.
+type fleet struct {
+	Store
+	hosts map[string]client.Host
+	lost  []client.Task
+}
+
+func yieldAll[T any](all []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		_ = slices.ContainsFunc(all, func(one T) bool { return !yield(one, nil) })
+	}
+}
+
+func (f *fleet) ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error] {
+	return yieldAll(slices.Collect(maps.Values(f.hosts)))
+}
+
+func (f *fleet) ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error] {
+	return yieldAll(f.lost)
+}
+
+func (f *fleet) SwitchOffHosts(_ context.Context, r client.SwitchOffManyRequest) (client.SwitchedOff, error) {
+	f.hosts[r.Hosts[0]] = client.Host{Name: r.Hosts[0], State: client.HostOff}
+	return client.SwitchedOff{}, nil
+}
+
+func (f *fleet) RetireHosts(_ context.Context, r client.CordonRequest) error {
+	delete(f.hosts, r.Hosts[0])
+	return nil
+}
+
+func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
+	for name, c := range map[string]struct {
+		host                 client.Host
+		wasNode, isNode, pod bool
+		checkpoint           bool
+		retired              bool
+		taint                string
+	}{
+		"a deleted node":                 {host: client.Host{Unreachable: true}, wasNode: true, retired: true},
+		"one whose pods have been too":   {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, retired: true},
+		"one that is off":                {host: client.Host{State: client.HostOff}, wasNode: true, retired: true},
+		"one that still has a pod":       {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, pod: true},
+		"one that has a checkpoint":      {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, checkpoint: true},
+		"one whose agent answers":        {wasNode: true},
+		"a host that never was a node":   {host: client.Host{Unreachable: true}},
+		"a node whose agent is silent":   {host: client.Host{Unreachable: true}, wasNode: true, isNode: true, taint: unreachableTaint},
+		"a node that Perch has cordoned": {host: client.Host{State: client.HostCordoned}, wasNode: true, isNode: true, taint: cordonTaint},
+		"a sound node":                   {wasNode: true, isNode: true},
+	} {
+		w, ctx := &world{T: t}, t.Context()
+		store := &fleet{hosts: map[string]client.Host{"n": {Name: "n"}}}
+		server := fake.NewClientBuilder().WithObjects(&corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}).Build()
+		follow := func() { w.must((&Controller{store: store, api: server, cache: server}).followNodes(ctx)) } // a new controller each time
+		node := &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "n"}}
+		if c.wasNode {
+			w.must(server.Create(ctx, node))
+		}
+		follow()
+		if c.wasNode && !c.isNode {
+			w.must(server.Delete(ctx, node))
+		}
+		if c.pod {
+			w.must(server.Create(ctx, &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}}))
+		}
+		if c.checkpoint {
+			store.lost = []client.Task{{CheckpointHost: "n"}}
+		}
+		c.host.Name = "n"
+		store.hosts["n"] = c.host
+		follow()
+		w.must(kube.IgnoreNotFound(server.Get(ctx, kube.ObjectKey{Name: "n"}, node)))
+		var taints string
+		for _, taint := range node.Spec.Taints {
+			taints += taint.Key
+		}
+		if left, stays := store.hosts["n"]; stays == c.retired || stays && left.State != c.host.State || taints != c.taint {
+			t.Errorf("%s: the hosts are %+v, and the node has the taints %q", name, store.hosts, taints)
+		}
+	}
+}
+
+func TestACrashedPodIsEvictedUnlessItHasFilesToLose(t *testing.T) {
+	ended := corev1.ContainerState{Terminated: &corev1.ContainerStateTerminated{}}
+	crashed := corev1.ContainerStatus{State: corev1.ContainerState{Waiting: &corev1.ContainerStateWaiting{}}, LastTerminationState: ended}
+	running := corev1.ContainerStatus{State: corev1.ContainerState{Running: &corev1.ContainerStateRunning{}}, LastTerminationState: ended}
+	scratch := []corev1.Volume{{VolumeSource: corev1.VolumeSource{EmptyDir: &corev1.EmptyDirVolumeSource{}}}}
+	for name, c := range map[string]struct {
+		sidecar, main corev1.ContainerStatus
+		volumes       []corev1.Volume
+		want          api.Policy
+	}{
+		"it has no process":    {corev1.ContainerStatus{State: ended}, crashed, nil, api.Never},
+		"it has started again": {corev1.ContainerStatus{State: ended}, running, nil, api.Always},
+		"its sidecar runs":     {running, crashed, nil, api.Always},
+		"it has an emptyDir":   {crashed, crashed, scratch, api.Always},
+	} {
+		p := &corev1.Pod{
+			Spec:   corev1.PodSpec{RuntimeClassName: new(api.RuntimeClass), Volumes: c.volumes},
+			Status: corev1.PodStatus{Phase: corev1.PodRunning, InitContainerStatuses: []corev1.ContainerStatus{c.sidecar}, ContainerStatuses: []corev1.ContainerStatus{c.main}},
+		}
+		if got := (&Controller{Config: Config{Settings: settings.Defaults()}}).policy(p); got != c.want {
+			t.Errorf("%s, and its policy is %s", name, got)
+		}
+	}
+}
+
+func TestOnlyAClaimForManyNodesMoves(t *testing.T) {
+	for _, c := range []struct {
+		mode     corev1.PersistentVolumeAccessMode
+		readOnly bool
+		block    bool
+		refusal  string
+	}{
+		{mode: corev1.ReadWriteMany}, {mode: corev1.ReadOnlyMany, readOnly: true},
+		{mode: corev1.ReadWriteOnce, refusal: "only one node"}, {mode: corev1.ReadWriteOnce, readOnly: true, refusal: "only one node"},
+		{mode: corev1.ReadOnlyMany, refusal: "only one node"}, {mode: corev1.ReadWriteMany, block: true, refusal: "block device"},
+	} {
+		claim := &corev1.PersistentVolumeClaim{ObjectMeta: metav1.ObjectMeta{Name: "data"}}
+		claim.Spec.AccessModes = []corev1.PersistentVolumeAccessMode{c.mode}
+		if c.block {
+			claim.Spec.VolumeMode = new(corev1.PersistentVolumeBlock)
+		}
+		volume := corev1.Volume{VolumeSource: corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{ClaimName: "data", ReadOnly: c.readOnly}}}
+		why, err := (&Controller{api: fake.NewClientBuilder().WithObjects(claim).Build()}).obstacleInVolume(t.Context(), new(corev1.Pod), volume)
+		if err != nil || (why == "") != (c.refusal == "") || !strings.Contains(why, c.refusal) {
+			t.Errorf("%+v is refused with %q, and error %v", c, why, err)
+		}
+	}
+}
