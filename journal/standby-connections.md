@@ -89,9 +89,24 @@ Neither of the first two lost anything.
 - `tcprepair` refused an IPv4 connection that was ending, for want of a way to give it a packet. Mapped addresses add nothing to TCP's checksum, so only the IP header has to change.
 - The tests' clients were on the task's loopback device, and moved with it. So no test could have a packet in flight. They are now behind a device whose packets the test holds.
 
+## Idle connections, again
+
+With 10,000 the freeze was the source's snapshot, 22 to 34 ms, and then the target's, 13 ms. A profile of 44 ms of CPU for one snapshot had 11 in copying, 20 in describing, and 8 in the epoll set, which one thread read after all the rest.
+
+| Change | By itself |
+|---|---|
+| A connection whose raw structures hash as before keeps its entry (`plan_idle.go`) | About 0.7 µs to hash, for 2 to describe. The source's part went from 28, 34, 28 and 33 ms to 21, 27, 21 and 32. |
+| The target finds changed watches through their files, and keeps the others | Its part went from 13 or 14 ms to 7 or 9. |
+| The source reads a large set while it reads the connections | The whole went from 39, 44 and 40 ms to 37, 32 and 40, which these runs cannot tell from noise. |
+
+The first two together took the median from 50 and 52 ms to 39 and 37. All are `BenchmarkFreeze`, five moves a run, in turn, on three cores of a machine with a load of 80. Stolen time was about 6%.
+
+**A wrong guess:** the second change gained nothing at first. It declined after any obstacle, and a standby always has one in the rounds, which is its stub.
+
+**Busy connections were not made faster.** Of 240 to 270 ms for 10,000, the source took 94 to 120 before it had sent the pages, which include the buffers of every client. Then came 42 to 48 to read the connections, 16 to decode them, 50 to 55 to renew them, and 28 to 37 for the target's witness. Those follow one another. To stream the renewals would overlap them, but only where there are cores to spare.
+
 ## Not done
 
 - A connection whose both ends closed at once (`CLOSING`), one that failed with another error than a reset, one in Fast Open's `SYN_RECV`, and one with urgent data are refused in the freeze. So is a blocking `connect` that has just succeeded, since the copy's repeated call would give `EISCONN`.
 - A one-shot watch that has fired is refused if its file is now ready for nothing.
 - Options outside `file_tcp_options.go` are refused by the witness. `criu/options.go` has a longer list, by `getsockopt`, and the two are not yet one.
-- Connections over loopback are refused by the caller.

@@ -18,6 +18,11 @@ type File struct {
 	isGiven, isTCP bool
 	// use changes with what a TCP socket has that is not compared, such as its windows.
 	use uint64
+	// fingerprint is zero unless it is a plain connection. before is the same one in the earlier snapshot, while this is taken.
+	fingerprint uint64
+	before      *File
+	// isUnchanged says that the caller has vouched for it.
+	isUnchanged bool
 }
 
 // IsTCP reports whether the file is such a socket.

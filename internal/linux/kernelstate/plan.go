@@ -3,6 +3,7 @@ package kernelstate
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
 
 // A plan says how to list a process's entries on one kernel, and what to copy ahead for each batch of them.
@@ -17,9 +18,11 @@ type plan struct {
 		owned                                [len(ownedMembers)]place
 	}
 	vma  struct{ start, end, flags, file place }
-	file struct{ inode, private, flags, mode, sock place }
+	file struct{ inode, private, flags, mode, sock, watches place }
 	fds  struct{ table, capacity, files, closeOnExec place }
-	item struct{ node, left, right, file, descriptor, events, data, ready place }
+	item struct{ node, left, right, file, descriptor, events, data, ready, set, sibling, root place }
+
+	idle idleTest
 
 	inodeSize, socketSize, sockSize int
 }
@@ -47,6 +50,8 @@ func newPlan(c *compiler) (*plan, error) {
 	p.item.node, p.item.left, p.item.right = item.member("rbn"), item.member("rbn.rb_left"), item.member("rbn.rb_right")
 	p.item.file, p.item.descriptor = item.member("ffd.file"), item.member("ffd.fd")
 	p.item.events, p.item.data, p.item.ready = item.member("event.events"), item.member("event.data"), item.member("rdllink")
+	p.item.set, p.item.sibling, p.file.watches = item.member("ep"), item.member("fllink"), file.member("f_ep")
+	p.item.root, p.idle = s.of("eventpoll").member("rbr.rb_root.rb_node"), newIdleTest(s)
 	if c.err != nil {
 		return nil, c.err
 	}
@@ -58,7 +63,7 @@ func newPlan(c *compiler) (*plan, error) {
 // write makes the entries, in the order of their keys.
 func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
 	p := r.plan
-	w.earlier = earlier.entries
+	w.earlier, w.earlierEntries = earlier.entries, earlier.entries
 	leader := w.value(threads[0], p.task.leader)
 	w.leader = object{leader, bytes.Clone(w.read(leader, p.thread.size))}
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
@@ -66,10 +71,13 @@ func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
 	p.writeThreads(w, threads)
 	p.listDescriptors(w) // An area may be known by its descriptor.
 	p.writeAreas(w, areas)
+	var readers sync.WaitGroup
+	r.readSetsAhead(w, earlier, &readers)
 	r.writeDescriptors(w, earlier)
+	readers.Wait()
 	w.earlier = nil // Watches are not met in order.
 	for _, set := range w.epolls {
-		p.writeWatches(w, set)
+		p.writeWatches(w, set, earlier)
 	}
 	if w.options.NotesShares {
 		p.noteShares(w)

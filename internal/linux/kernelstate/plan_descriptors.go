@@ -1,7 +1,6 @@
 package kernelstate
 
 import (
-	"cmp"
 	"encoding/binary"
 	"runtime"
 	"slices"
@@ -63,9 +62,9 @@ func (r *Reader) writeDescriptors(w *walker, earlier Earlier) {
 		switch {
 		case len(before) == 0 || !before[0].isTCP || !before[0].sameDescriptor(*f):
 		case earlier.Unchanged != nil && earlier.Unchanged(f.FD):
-			f.isTCP, f.use, w.out.entries[f.entry] = true, before[0].use, earlier.entries[before[0].entry]
+			f.isTCP, f.isUnchanged, f.use, w.out.entries[f.entry] = true, true, before[0].use, earlier.entries[before[0].entry]
 		default:
-			connections = append(connections, f)
+			f.before, connections = &before[0], append(connections, f)
 		}
 	}
 	r.help(w, connections)
@@ -76,6 +75,9 @@ func (r *Reader) writeDescriptors(w *walker, earlier Earlier) {
 		}
 	}
 	r.plan.describeFiles(w, rest, func(f *File, e entry) { w.out.entries[f.entry] = e })
+	for _, f := range connections {
+		f.before = nil // Each snapshot would otherwise keep all those before it.
+	}
 }
 
 // help writes the entries of some files on several threads. It passes over a file with an obstacle, or whose entry depends on
@@ -92,6 +94,7 @@ func (r *Reader) help(main *walker, files []*File) {
 			notes := Snapshot{generation: main.out.generation}
 			_ = r.withWalker(&notes, main.options, func(w *walker) { // Without one, the files are left to the main walker.
 				w.leader, w.pidNamespace, w.pidLevel = main.leader, main.pidNamespace, main.pidLevel
+				w.earlierEntries = main.earlierEntries
 				w.earlier, w.identities, w.isHelper, w.needsOrder = main.earlier, main.identities, true, false
 				r.plan.describeFiles(w, share, func(f *File, e entry) {
 					// What was read for one file may be kept for the next, so nothing after a failure is trusted.
@@ -115,12 +118,8 @@ func (p *plan) describeFiles(w *walker, files []*File, take func(*File, entry)) 
 		w.memory.release()
 		p.prefetchFiles(w, addresses[:len(batch)])
 		for _, f := range batch {
-			l := p.descriptor
-			if f.isGiven || p.reopensGiven(w, f) {
-				l = p.given
-			}
-			w.descriptor, f.Flags = f, w.value(f.Address, p.file.flags)
-			take(f, w.describe(Key{Class: Descriptor, Number: uint64(f.FD)}, l, f.Address))
+			f.Flags = w.value(f.Address, p.file.flags)
+			take(f, p.describeFile(w, f))
 		}
 	}
 }
@@ -157,67 +156,4 @@ func (p *plan) prefetchFiles(w *walker, files []uint64) {
 	}
 	w.memory.prefetch(sockets, p.socketSize)
 	prefetchMembers(w, sockets, p.file.sock, p.sockSize)
-}
-
-// An epollSet is the root of a set's tree of watches, and the first descriptor that leads to the set.
-type epollSet struct{ descriptor, root uint64 }
-
-// originalOf returns the first descriptor of a file.
-func (w *walker) originalOf(file uint64) int {
-	if original, ok := w.originals[file]; ok {
-		return original
-	}
-	return NoDescriptor
-}
-
-// writeWatches reads a set's own tree, and not each file's list of watches, because a watch outlives its descriptor
-// for as long as any process has the file.
-func (p *plan) writeWatches(w *walker, set epollSet) {
-	const most = 1 << 21
-	watches, entries := w.unsorted.watches[:0], w.unsorted.entries[:0]
-	for queue := []uint64{set.root - p.item.node.address(0)}; len(queue) > 0; {
-		batch := queue[:min(len(queue), batchSize)]
-		queue = queue[len(batch):]
-		w.memory.release()
-		w.memory.prefetch(batch, p.watch.size)
-		for _, item := range batch {
-			raw := w.read(item, p.watch.size)
-			w.watch = EpollWatch{
-				Set: int(set.descriptor), FD: int(p.item.descriptor.in(raw)), Original: w.originalOf(p.item.file.in(raw)),
-				Events: uint32(p.item.events.in(raw)), Data: p.item.data.in(raw), Ready: p.item.ready.in(raw) != p.item.ready.address(item),
-			}
-			entries = append(entries, w.describe(Key{Watch, set.descriptor, uint64(w.watch.FD) << 32}, p.watch, item))
-			watches = append(watches, w.watch)
-			for _, branch := range [...]uint64{p.item.left.in(raw), p.item.right.in(raw)} {
-				if branch != 0 {
-					queue = append(queue, branch-p.item.node.address(0))
-				}
-			}
-		}
-		if len(watches) > most {
-			w.obstacle(Unreadable, "the set has millions of watches, or changed while it was read")
-			return
-		}
-	}
-	// The tree is ordered by the files' addresses, which differ between hosts. Plain numbers sort several times as fast.
-	order := make([]uint64, len(watches))
-	for i, watch := range watches {
-		order[i] = uint64(uint32(watch.FD))<<32 | uint64(i)
-	}
-	slices.Sort(order)
-	for len(order) > 0 {
-		reuses := 1
-		for reuses < len(order) && order[reuses]>>32 == order[0]>>32 {
-			reuses++
-		}
-		slices.SortFunc(order[:reuses], func(a, b uint64) int { return cmp.Compare(watches[uint32(a)].Original, watches[uint32(b)].Original) })
-		for reuse, from := range order[:reuses] {
-			e := entries[uint32(from)]
-			e.key.item += uint64(reuse)
-			w.out.entries, w.out.watches = append(w.out.entries, e), append(w.out.watches, watches[uint32(from)])
-		}
-		order = order[reuses:]
-	}
-	clear(entries)
-	w.unsorted.watches, w.unsorted.entries = watches, entries
 }

@@ -103,7 +103,7 @@ func (r *Reader) withWalker(s *Snapshot, options Options, f func(*walker)) error
 	}
 	w.reset(s, options)
 	f(w)
-	w.out, w.earlier, w.descriptor = nil, nil, nil
+	w.out, w.earlier, w.earlierEntries, w.descriptor = nil, nil, nil, nil
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -154,6 +154,9 @@ type Earlier struct {
 	// Unchanged, unless it is nil, names the connections that are not to be read again. It is for a process that has not run
 	// since, and that only the caller changes.
 	Unchanged func(fd int) bool
+	// Rewatched, unless it is nil, names the epoll sets and the files whose watches the caller has changed. The other watches of
+	// those connections are then not read again either. No other process may have any of the files.
+	Rewatched func(fd int) bool
 }
 
 // Retake is Take with an earlier snapshot, which makes it faster and gives meaning to the files' versions.

@@ -34,7 +34,7 @@ func noteWatches(s scope) link {
 	return link{number: func(w *walker, o object) uint64 {
 		first := root.in(o.raw)
 		if first != 0 && !slices.ContainsFunc(w.epolls, func(set epollSet) bool { return set.root == first }) {
-			w.epolls = append(w.epolls, epollSet{descriptor: w.key.Number, root: first})
+			w.epolls = append(w.epolls, epollSet{address: o.address, descriptor: w.key.Number, root: first})
 		}
 		return 0
 	}}

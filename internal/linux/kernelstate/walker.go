@@ -30,7 +30,9 @@ type walker struct {
 
 	// earlier are the entries of the earlier snapshot, from about the one that is being written.
 	earlier []entry
-	arena   arena
+	// earlierEntries are all of them.
+	earlierEntries []entry
+	arena          arena
 	// isHelper says that another walker has the identities, which this one may only read. needsOrder says that the entry then
 	// could not be written.
 	isHelper, needsOrder bool
@@ -39,12 +41,16 @@ type walker struct {
 	data [streams][]byte // of that entry, so far
 	path []*link         // from that entry to what is being written
 
+	// recorded are the structures that the entry has come from.
+	recorded []uint64
+
 	identities map[uint64]uint64
 	records    map[sharedRecord][streams][]byte // of shared structures
 	texts      map[memo][]byte
 	paths      map[[2]uint64]resolvedPath
 	// epolls are the sets that descriptors have led to, whose watches are still to be written.
-	epolls []epollSet
+	epolls       []epollSet
+	watchesAhead map[uint64]*setAhead // by the sets' addresses
 	// unsorted is room for the watches of one set.
 	unsorted struct {
 		watches []EpollWatch
@@ -74,7 +80,7 @@ func newWalker(m *memory) *walker {
 
 func (w *walker) reset(out *Snapshot, options Options) {
 	w.out, w.options, w.key, w.epolls = out, options, Key{}, w.epolls[:0]
-	w.earlier, w.arena, w.isHelper = nil, arena{}, false
+	w.earlier, w.arena, w.isHelper, w.watchesAhead = nil, arena{}, false, nil
 	w.memory.release()
 	w.identities = map[uint64]uint64{} // A helper may have had another's.
 	clear(w.originals)
@@ -201,6 +207,7 @@ func (w *walker) entry(k Key, l *layout, address uint64) {
 // from one call to the next.
 func (w *walker) describe(k Key, l *layout, address uint64) entry {
 	w.key, w.data = k, [streams][]byte{w.data[settledStream][:0], w.data[liveStream][:0]}
+	w.recorded = w.recorded[:0]
 	w.child(l, address)
 	w.endChildren()
 	for len(w.earlier) > 0 && w.earlier[0].key.compare(k) < 0 {
@@ -226,6 +233,7 @@ func (w *walker) child(l *layout, address uint64) {
 		w.obstacle(Unreadable, "the pointers do not end")
 		return
 	}
+	w.recorded = append(w.recorded, address)
 	if !l.shared {
 		w.record(l, address)
 		return

@@ -33,6 +33,7 @@ func (k *descriptorReceiver) receive(t *Standby) error {
 		return err
 	}
 	clear(t.changed)
+	t.rewatched = map[int]bool{}
 	if err := k.close(t, m.Closed); err != nil {
 		return err
 	}
@@ -67,6 +68,7 @@ func (k *descriptorReceiver) watch(t *Standby) error {
 	}
 	for _, call := range fromBytes[watchCall](m.Watches) {
 		call.add(t.stub)
+		t.rewatched[int(call.FD)] = true
 	}
 	return t.stub.run(t.pid)
 }

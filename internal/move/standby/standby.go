@@ -71,6 +71,8 @@ type Standby struct {
 	// connections are the descriptors that would tell their peers of a close, and changed those that the last round with an
 	// observation has made or renewed.
 	connections, changed map[int]bool
+	// rewatched are those whose watches that round has changed.
+	rewatched map[int]bool
 	// vdso is nil unless this kernel's differs from the source's.
 	vdso *vdsoChange
 

@@ -167,6 +167,9 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	// Nothing but the mover changes a connection of the standby's. If its keep-alive timer has fired, the source's has too.
 	k.own, k.spare = k.spare, k.own
 	earlier := kernelstate.Earlier{Snapshot: &k.spare, Unchanged: func(fd int) bool { return t.connections[fd] && !t.changed[fd] }}
+	if len(t.tree.all) == 1 {
+		earlier.Rewatched = func(fd int) bool { return t.changed[fd] || t.rewatched[fd] }
+	}
 	t.tree.looks <- struct{}{}
 	err = t.engine.states.Retake(t.pid, &k.own, m.Options, earlier)
 	<-t.tree.looks
