@@ -26,6 +26,16 @@ Both were then tried, by a tracer that stopped a thread 0.6 s into a wait of 1 s
 So the first makes every timer of an event loop late by up to its whole length, and the second leaves a cancelled thread's locks held. Each is worse than the `EINTR` that Linux documents for any stop.
 The second was also handed the time that was left, which a mover does not have. A refusal would pin every server that has a timer.
 
+**A standby does not help,** though it sets each thread's registers and restart block. These were reasoned, and not run:
+
+| Cure | Why not |
+|---|---|
+| Begin the call with the time that is left, and put the register or the `timespec` back once the kernel has read it | The freezer that holds the finished copy ends the wait again, so the call must begin after the commit. Nothing of Perch's runs in the task by then, and `ptrace` cannot write a thread's registers without ending its wait. |
+| Leave the shorter time in `r10` | The kernel promises to keep that register. It is dead in the wrappers of libc, but not where the call is inlined in a loop that repeats it, and only a guess from the code could tell. |
+| Wait in a restart block of `poll`'s, on the epoll set itself, which takes nothing from the registers | It ends on time with 0, which is right. But when an event comes it returns 1, and has filled in no event. Linux's other restart blocks wake for no descriptor. |
+
+The time that is left is also still unknown. It could be read from the thread's kernel stack before the stop, but each earlier stop of the rounds ends the wait too.
+
 ## The freeze's file events: mostly refused
 
 See [the file on that](move-hides-the-freezes-file-events.md).

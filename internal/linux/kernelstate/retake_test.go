@@ -29,7 +29,9 @@ func TestRetakeSeesEveryChangeAmongIdleConnections(t *testing.T) {
 		if len(Compare(earlier, whole, Frozen)) == 0 {
 			t.Fatalf("%s changes nothing", change)
 		}
-		changed := func(fd int) bool { return fd == connections[i].FD || fd == connections[3].FD || fd == connections[5].FD }
+		changed := func(fd int) bool {
+			return fd == connections[i].FD || fd == connections[3].FD || fd == connections[5].FD
+		}
 		vouching := Earlier{Snapshot: earlier, Unchanged: func(fd int) bool { return !changed(fd) }, Rewatched: changed}
 		var retaken *Snapshot
 		for _, how := range []Earlier{vouching, {Snapshot: earlier}} {
