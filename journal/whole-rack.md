@@ -10,3 +10,5 @@
 
 The smallest cluster for that has 135 machines and 588 cores: 3 of 4 cores for the store and routers, 120 hosts of 4, and 12 client hosts of 8.
 A cluster of six machines plays `two-sources` first, to try the scripts and the bound on a target's arrivals.
+
+After the first run, the same small cluster answers one more: why a freeze that takes 20 ms alone takes 48 on a host of 4 cores with a real link, and which order of its work shortens that.
