@@ -39,6 +39,10 @@ const maxMoverThreads = 8
 // moverGCPercent lets a small move pass with about one collection, at a heap of some 12 MiB.
 const moverGCPercent = 300
 
+// singleUseGCPercent is for a mover that serves one task. Most of its heap is buffers for pages, which cost a collection
+// nothing to scan, and which the usual setting would match with as much garbage.
+const singleUseGCPercent = 25
+
 // A moverSpec gives a mover a task. It comes with the listener for the task's steps, and for any task but the first, with a
 // copy of the machine's mounts.
 type moverSpec struct {
@@ -87,6 +91,11 @@ func runMover() error {
 		}
 		if err != nil {
 			return err
+		}
+		if spec.Supervised { // It gets no other task, so what it has read would only add to the peak of this move.
+			releaseTypes()
+			debug.SetGCPercent(singleUseGCPercent)
+			debug.FreeOSMemory()
 		}
 		if err := serveTask(spec, listener); err != nil || spec.Supervised { // a supervisor waits for its mover's end
 			return err

@@ -110,7 +110,7 @@ func readBuild(path string) (b build, _ error) {
 		return b, os.NewSyscallError("open", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
-	const step = 1 << 20
+	const step = 64 << 10 // which stays in a core's cache between the read and the searches
 	piece := make([]byte, step+max(len(quotedMessage), len(recentMessage)))
 	var hasMessage, quotes, hasHeader bool
 	for at := int64(0); at < file.Size && b != (build{true, true}); at += step {
