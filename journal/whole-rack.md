@@ -9,6 +9,50 @@
 3. What do the loss of the leader, a router and a target cost in mid-drain?
 
 The smallest cluster for that has 135 machines and 588 cores: 3 of 4 cores for the store and routers, 120 hosts of 4, and 12 client hosts of 8.
-A cluster of six machines plays `two-sources` first, to try the scripts and the bound on a target's arrivals.
+Six machines played `two-sources` first, to try the scripts. Later, three such sixes asked why a freeze takes twice as long on a host of 4 cores as alone.
 
-After the first run, the same small cluster answers one more: why a freeze that takes 20 ms alone takes 48 on a host of 4 cores with a real link, and which order of its work shortens that.
+## The machines
+
+They are virtual, with AMD EPYC cores, and joined by tunnels at an MTU of 60,000 with a round trip of at least 3 ms. All workers were given the same limits on processes and signals.
+
+**They are not alike.** A few have Linux 6.18 and the rest 7.3, and some lose half their time to the hypervisor whenever they are woken often. The first `two-sources` had one target of the older kernel, and a client that lost 65%.
+So each large cluster had about 24 spare machines. The hosts were those of one kernel from which least was stolen in a test of 3 s. That test foretells little: one client lost 11% in it, and 70% in the run.
+
+## First round
+
+This build had the first fix for [uneven targets](bugs/targets-take-uneven-shares.md). The machines lost 42 of their 588 cores in the drain, and 25 of them over a tenth of their time, **so no time here judges a target.**
+
+| `whole-rack`, seed 9201 | Result | Target |
+|---|---|---|
+| Moves | 3,000 committed, after 15 aborts. The standby carried 2,999. | |
+| Values and volumes | All right, after 11.5 million writes. No connection broke. | |
+| The switch-off | Each source lost its power under traffic as soon as it was called safe | |
+| Drain, s | 50.6. The first source was safe after 22.5, half after 36, and 58 of 60 after 45. | 45 |
+| Freeze, ms: median; p99; longest | 49; 177; 646 | |
+| Stall, ms: median; p99 of the worst group; longest | 59; **5,729**; 12,759 | p99 50; 300 |
+| Before the drain, ms: median delay; p99 | 8.5; **2,837** | |
+| CPU-seconds a move: source; target | 0.90; 0.85 | 0.3; 0.2 |
+| Copies sent | 1.12 | |
+
+**The promise of 2 s was broken, by 90,910 writes, and that began before the drain.** One client's machine lost 44 to 70% of its time for 13 s, from 8 s into the traffic, and fell behind.
+All 232 containers that stalled for over 1.5 s in that period had a connection from it. Three later bunches of stalls of about 300 ms nearly all had a connection from one other client's machine, which probably paused.
+Away from those, the median container stalled for 56 to 150 ms, and some for 1 to 2.8 s.
+
+The sources bound the drain: the store waited for them for 41 of its 50 s, and for routers for 4 ms. The store's and routers' machines had 0.7 to 1.5 cores busy, and clients' machines 2.5 to 2.9 of 8.
+Fourteen of the aborts were "the thread has not stopped", and ten of those were on two sources. A thread has 250 ms to stop.
+
+Where a freeze's time went, in ms from its start at each host:
+
+| | Median | p90 | p99 |
+|---|---|---|---|
+| Source: the task has stopped | 4.0 | 16 | 46 |
+| Its last round is sent | 20 | 53 | 125 |
+| Target: all has arrived | 21 | 44 | 96 |
+| The copy is restored | 29 | 58 | 120 |
+| The release has come | 33 | 65 | 134 |
+| The task runs | 36 | 70 | 141 |
+
+**`whole-rack-failures`, seed 9202, did not end.** It was stopped 180 s into its drain, with 57 of 60 sources safe and nothing checked, because [twelve targets had been given most of the tasks](bugs/targets-take-uneven-shares.md).
+The floor's run failed in its set-up, on [a lost reply](bugs/last-message-lost-at-a-close.md).
+
+Comparing 135 clocks in turn took 20 s, twice a run, and the last machine heard of the traffic's start up to 0.5 s late. Both are mended. This round took 165 core-hours, of which 63 went before the first run.
