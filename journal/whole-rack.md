@@ -20,7 +20,7 @@ So each large cluster had about 24 spare machines. The hosts were those of one k
 
 ## First round
 
-This build had the first fix for [uneven targets](bugs/targets-take-uneven-shares.md). The machines lost 42 of their 588 cores in the drain, and 25 of them over a tenth of their time, **so no time here judges a target.**
+This build had the first fix for [uneven targets](bugs/targets-take-uneven-shares.md). The machines lost 42 of their 588 cores in the drain, and 32 of them over a tenth of their time, **so no time here judges a target.**
 
 | `whole-rack`, seed 9201 | Result | Target |
 |---|---|---|
@@ -39,7 +39,7 @@ All 232 containers that stalled for over 1.5 s in that period had a connection f
 Away from those, the median container stalled for 56 to 150 ms, and some for 1 to 2.8 s.
 
 The sources bound the drain: the store waited for them for 41 of its 50 s, and for routers for 4 ms. The store's and routers' machines had 0.7 to 1.5 cores busy, and clients' machines 2.5 to 2.9 of 8.
-Fourteen of the aborts were "the thread has not stopped", and ten of those were on two sources. A thread has 250 ms to stop.
+Fourteen of the aborts were "the thread has not stopped", most of them on two sources. A thread has 250 ms to stop.
 
 Where a freeze's time went, in ms from its start at each host:
 
