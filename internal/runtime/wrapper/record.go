@@ -112,36 +112,6 @@ func (r *Record) remove() error {
 	return errors.Join(os.RemoveAll(r.path(recordName)), os.RemoveAll(r.Dir()))
 }
 
-// Records returns the machine's. Their containers may have ended.
-func Records() (all []*Record, err error) {
-	entries, err := os.ReadDir(recordsDir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, e := range entries {
-		if r, err := load(filepath.Join(recordsDir, e.Name())); err == nil {
-			all = append(all, r)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	return all, err
-}
-
-// Find returns the record of an engine's container, or fs.ErrNotExist.
-func Find(ref transit.Ref) (*Record, error) {
-	all, err := Records()
-	if err != nil {
-		return nil, err
-	}
-	for _, r := range all {
-		if r.Ref == ref {
-			return r, nil
-		}
-	}
-	return nil, fmt.Errorf("%s has no record of container %s: %w", Name, ref.ID, fs.ErrNotExist)
-}
-
 // InNetwork returns the records of the engines' containers that run or wait in a network namespace. They are in the order of their starts, so each follows those that it depends on.
 func InNetwork(file *os.File) (found []*Record, err error) {
 	if file == nil {
