@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/mover"
@@ -58,7 +59,7 @@ func (u *urgency) findCgroups(w Workload, trees []Tree) {
 		return
 	}
 	for _, tree := range trees {
-		u.cgroups = append(u.cgroups, priority.CgroupOf(max(tree.Root, tree.restorer)))
+		u.cgroups = append(u.cgroups, cpuCgroupOf(max(tree.Root, tree.restorer)))
 	}
 }
 
@@ -68,10 +69,17 @@ func (m *member) cpuCgroup() string {
 	if path := m.runtime.CgroupPath(m.Config); path != "" {
 		return path
 	}
-	if path := priority.CgroupOf(m.root); strings.HasSuffix(filepath.Base(path), m.ID) {
+	if path := cpuCgroupOf(m.root); strings.HasSuffix(filepath.Base(path), m.ID) {
 		return path
 	}
 	return ""
+}
+
+// cpuCgroupOf returns the path of a process's, or nothing.
+func cpuCgroupOf(pid int) string {
+	all, _ := cgroup.Of(pid) // a failure costs only time
+	c, _ := all.CPU()
+	return c.Path
 }
 
 // raiseTask puts the task's own threads first, until lower is called. That must come before the task runs, since a program

@@ -4,7 +4,7 @@
 //  1. A mover's process calls [Enter], and from then on has a cgroup of its own at the top of the hierarchy. Joining a cgroup
 //     waits for an RCU grace period, which is longer than a short freeze, whereas changing a weight takes microseconds.
 //  2. That cgroup is light, except under [Hurry]: while the task is frozen, or may be waiting for the mover.
-//  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt. So does [RaiseForStop].
+//  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt.
 //  4. [Sweep] undoes what a killed mover has left.
 //
 // No function reports a failure, which costs only time. journal/host-schedule.md has the measurements.
@@ -51,9 +51,6 @@ type group struct {
 
 	mu      sync.Mutex
 	hurries int
-
-	// raising is held from a raise until it is lowered, since the note for a sweep has room for one.
-	raising sync.Mutex
 }
 
 // own is this process's, or nil if it has none.
@@ -145,34 +142,10 @@ func (g *group) count(change int) {
 // Raise puts the cgroups with some paths before their siblings, and their parents too, until lower is called. Calls may not
 // overlap. Whichever mover has raised a shared parent lowers it.
 func Raise(paths []string) (lower func()) {
-	if own == nil {
-		return func() {}
-	}
-	own.raising.Lock()
-	return own.raise(paths)
-}
-
-// RaiseForStop is Raise for the cgroup of a process that is about to be stopped for a moment. Its first threads to stop wait
-// for the last, and each needs a core to get there. It does nothing during another raise.
-func RaiseForStop(pid int) (lower func()) {
-	if own == nil || !own.raising.TryLock() {
-		return func() {}
-	}
-	return own.raise([]string{CgroupOf(pid)})
-}
-
-// CgroupOf returns the path of the cgroup that has a process's weight, or nothing.
-func CgroupOf(pid int) string {
-	all, _ := cgroup.Of(pid) // a failure costs only time
-	c, _ := all.CPU()
-	return c.Path
-}
-
-// raise takes over the lock raising.
-func (g *group) raise(paths []string) (lower func()) {
+	g := own
 	paths = withParents(paths)
-	if !g.note(paths) {
-		return g.raising.Unlock
+	if g == nil || !g.note(paths) {
+		return func() {}
 	}
 	var raised []cgroup.Cgroup
 	for _, path := range paths {
@@ -185,7 +158,6 @@ func (g *group) raise(paths []string) (lower func()) {
 			_ = c.Lower() // it has gone
 		}
 		g.note(nil)
-		g.raising.Unlock()
 	}
 }
 

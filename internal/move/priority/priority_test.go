@@ -7,8 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -34,18 +32,9 @@ func playMover(task string) {
 	for _, step := range []func(){
 		Enter,
 		func() { relax, lower = Hurry(), Raise([]string{task}) },
-		func() {
-			Hurry()()
-			RaiseForStop(os.Getppid())()
-		},
+		func() { Hurry()() },
 		func() { lower() },
 		func() { relax() },
-		func() {
-			procs, _ := os.ReadFile(filepath.Join(own.At(task).Dir(), "cgroup.procs"))
-			pid, _ := strconv.Atoi(strings.TrimSpace(string(procs))) // or else nothing is raised
-			lower = RaiseForStop(pid)
-		},
-		func() { lower() },
 	} {
 		lines.Scan()
 		step()
@@ -146,21 +135,6 @@ func TestAFreezeComesFirstOnlyWhileItLasts(t *testing.T) {
 	if got := r.weight(r.mover); got != light {
 		t.Errorf("after the freeze the mover has %d, want %d", got, light)
 	}
-}
-
-func TestATaskComesFirstWhileItIsBrieflyStopped(t *testing.T) {
-	r := newRig(t)
-	task := exec.Command("sleep", "infinity")
-	r.must(task.Start())
-	defer func() { _, _ = task.Process.Kill(), task.Wait() }()
-	r.must(cgroup.Set{r.container}.Join(task.Process.Pid))
-	const stepsOfAFreeze = 4
-	for range stepsOfAFreeze + 1 {
-		r.step()
-	}
-	r.taskHas(r.mover.RaisedWeight(), r.mover.RaisedWeight())
-	r.step()
-	r.taskHas(podWeight, containerWeight)
 }
 
 func TestAWeightThatTheOwnerSetsInAFreezeStays(t *testing.T) {

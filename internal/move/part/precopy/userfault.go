@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
-	"perch.example/perch/internal/move/priority"
 )
 
 // A userfault is a userfaultfd whose protection the kernel lifts by itself, at a page's first write.
@@ -29,9 +28,7 @@ const userfaultFlags = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY, which needs no
 
 // openUserfault returns one for a process, which only that can open.
 func openUserfault(pid int) (*userfault, error) {
-	lower := priority.RaiseForStop(pid)
 	file, err := trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags)
-	lower()
 	u := &userfault{File: file}
 	if err == nil {
 		err = u.begin()
