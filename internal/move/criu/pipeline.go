@@ -265,7 +265,12 @@ func (p *Pipeline) carry(out *sender, send func(Carrier, io.Writer) error) error
 			continue
 		}
 		jobs.Go(func() error {
-			return out.stream(carrierPrefix+c.Name(), func(to io.Writer) error { return send(c, to) })
+			return out.flushable(carrierPrefix+c.Name(), func(to *stream) error {
+				if err := to.announce(); err != nil {
+					return err
+				}
+				return send(c, to)
+			})
 		})
 	}
 	return jobs.Wait()

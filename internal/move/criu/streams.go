@@ -85,6 +85,12 @@ func (s *stream) Write(b []byte) (int, error) {
 	return s.to.Write(b)
 }
 
+// announce has the stream's reader started along with the next bytes of any, so that it can get ready meanwhile.
+func (s *stream) announce() error {
+	_, err := s.to.Write(nil)
+	return err
+}
+
 // flush passes on all that has been written, and returns how much that is.
 func (s *stream) flush() (uint64, error) {
 	if err := s.Flush(); err != nil {

@@ -206,10 +206,13 @@ func unclaim(claims *[]*os.File) (err error) {
 
 // checkAlone fails if the task would join another in one of its places.
 func (r *Receiver) checkAlone() error {
-	if r.seen != nil {
-		if err := r.seen.update(nil, r.final && !r.task.Cold); err != nil {
+	if time.Since(r.lookedAt) > lookLasts {
+		if err := r.lookAtOthers(readMounts); err != nil {
 			return err
 		}
+	}
+	if r.seen != nil {
+		r.seen.outdate()
 	}
 	for _, p := range r.places[:r.claimed] {
 		if !p.isClaimed() {
@@ -224,4 +227,21 @@ func (r *Receiver) checkAlone() error {
 		p.inUse = p.flags.has(flagReadOnly) && u.sharer(p.path, 0) != ""
 	}
 	return nil
+}
+
+// lookLasts is how long a look at the start of the last round serves. The freeze stops nobody else, so no look is exact.
+const lookLasts = 100 * time.Millisecond
+
+// lookAtOthers does nothing unless the arrival has had a first look.
+func (r *Receiver) lookAtOthers(mounts func() (mountTable, error)) error {
+	if r.seen == nil {
+		return nil
+	}
+	table, err := mounts()
+	if err != nil {
+		return err
+	}
+	err = r.seen.update(nil, table, r.final && !r.task.Cold)
+	r.lookedAt = time.Now()
+	return err
 }

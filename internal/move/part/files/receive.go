@@ -24,19 +24,21 @@ import (
 
 // A Receiver puts one move's files in place.
 type Receiver struct {
-	task    Task
-	began   time.Time
-	trees   func() ([]Tree, error)
-	mounts  func() (mountTable, error)         // as of this round
-	digest  func(spot, status) (digest, error) // ends with this round's context
-	users   func() (*users, error)
-	seen    *users // by that, if it has been called
-	volumes Volumes
-	history []string
-	left    map[string]likeness       // what the task left here, if it has a later state of that
-	earlier map[string]likeness       // what was brought, if it comes from another host of this machine
-	notes   map[string]map[string]use // by directory and name
-	journal journal
+	task   Task
+	began  time.Time
+	trees  func() ([]Tree, error)
+	mounts func() (mountTable, error)         // as of this round
+	digest func(spot, status) (digest, error) // ends with this round's context
+	users  func() (*users, error)
+	seen   *users // by that, if it has been called
+	// lookedAt is when seen was last brought up to date in this round.
+	lookedAt time.Time
+	volumes  Volumes
+	history  []string
+	left     map[string]likeness       // what the task left here, if it has a later state of that
+	earlier  map[string]likeness       // what was brought, if it comes from another host of this machine
+	notes    map[string]map[string]use // by directory and name
+	journal  journal
 
 	places   []*place
 	bells    []*os.File
@@ -138,7 +140,7 @@ func NewReceiver(task Task) *Receiver {
 	r.users = sync.OnceValues(func() (*users, error) {
 		inodes.Load() // now, since the first question may come in the freeze
 		r.seen = &users{task: task, later: r.rounds > 0, arrival: true}
-		return r.seen, r.seen.lookAtAll(nil)
+		return r.seen, r.seen.lookFromOutside()
 	})
 	return r
 }
@@ -169,6 +171,11 @@ func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) er
 	}
 	r.mounts = sync.OnceValues(readMounts)
 	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
+	if r.lookedAt = (time.Time{}); final { // The source is still at work on its half of the round.
+		if err := r.lookAtOthers(r.mounts); err != nil {
+			return err
+		}
+	}
 	for {
 		m, err := in.next()
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
@@ -149,10 +150,24 @@ type pass struct {
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
-func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
-	p = &pass{
+func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (_ *pass, regions []*region, err error) {
+	p := &pass{
 		Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(),
 		writable: map[inode]bool{}, mapped: map[inode]bool{}, mappers: map[inode][]int{}, areas: map[int]map[inode][]*procfs.ProcMap{},
+	}
+	// Each table of mounts waits for a lock that the whole machine shares, so they are all read at once.
+	var trees []Tree
+	var tables errgroup.Group
+	defer func() { _ = tables.Wait() }() // after another failure
+	tables.Go(func() (err error) {
+		p.mounts, err = readMounts()
+		return err
+	})
+	if s.task.Recorder == nil {
+		tables.Go(func() (err error) {
+			trees, err = s.task.Trees()
+			return err
+		})
 	}
 	if p.pids, err = s.task.Processes(); err != nil {
 		return nil, nil, err
@@ -174,7 +189,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		}
 	}
 	s.watcher.collect()
-	if p.mounts, err = readMounts(); err != nil {
+	if err := tables.Wait(); err != nil {
 		return nil, nil, err
 	}
 	p.listeners = listenersAmong(holds, p.mounts)
@@ -199,10 +214,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		p.note(h)
 		return p, p.programRegions(h, holds), nil
 	}
-	trees, err := s.task.Trees()
-	if err == nil {
-		regions, err = regionsOf(trees, p.mounts)
-	}
+	regions, err = regionsOf(trees, p.mounts)
 	return p, regions, err
 }
 
@@ -453,9 +465,9 @@ func (p *pass) knows(n *name) bool {
 func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 	if p.users == nil {
 		p.users = &users{task: p.task, later: p.rounds > 1}
-		p.unseen = p.users.lookAtAll(p.pids)
+		p.unseen = p.users.lookAtAll(p.pids, p.mounts)
 	} else if !p.looked {
-		p.unseen = p.users.update(p.pids, p.hurried)
+		p.unseen = p.users.update(p.pids, p.mounts, p.hurried)
 	}
 	if p.looked = true; p.unseen != nil {
 		return p.unseen

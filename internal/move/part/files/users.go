@@ -84,11 +84,11 @@ var (
 )
 
 // lookAtAll reads the mounts of every other container, and asks every other program.
-func (u *users) lookAtAll(pids []int) error {
+func (u *users) lookAtAll(pids []int, table mountTable) error {
 	began := time.Now()
 	u.mounts, u.peers, u.mature = map[foreignMount]string{}, map[string]peerUse{}, map[string]time.Time{}
 	proc := u.task.Recorder.machineProc()
-	err := u.look(pids, false, func(key string) bool {
+	err := u.look(pids, table, false, func(key string) bool {
 		if u.mature[key] = (time.Time{}); isYoung(proc, key) {
 			u.mature[key] = began.Add(youth)
 		}
@@ -96,6 +96,15 @@ func (u *users) lookAtAll(pids []int) error {
 	})
 	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*time.Since(began))), true
 	return err
+}
+
+// lookFromOutside is lookAtAll for a task that has no process here.
+func (u *users) lookFromOutside() error {
+	table, err := readMounts()
+	if err != nil {
+		return err
+	}
+	return u.lookAtAll(nil, table)
 }
 
 // isYoung reports whether a key is that of a process which has just started.
@@ -121,14 +130,14 @@ func isYoung(proc, key string) bool {
 
 // update looks at those that are new, and now and then at all. While the task is frozen, it looks only for new containers
 // and programs.
-func (u *users) update(pids []int, frozen bool) error {
+func (u *users) update(pids []int, table mountTable, frozen bool) error {
 	now := time.Now()
 	if u.expires.IsZero() { // it was told to look at none
 		return nil
 	} else if now.After(u.expires) && !frozen {
-		return u.lookAtAll(pids)
+		return u.lookAtAll(pids, table)
 	}
-	return u.look(pids, frozen, func(key string) bool {
+	return u.look(pids, table, frozen, func(key string) bool {
 		mature, known := u.mature[key]
 		if !known {
 			u.mature[key] = now.Add(youth)
@@ -139,13 +148,10 @@ func (u *users) update(pids []int, frozen bool) error {
 	})
 }
 
-// look begins a round.
-func (u *users) look(pids []int, frozen bool, due func(key string) bool) (err error) {
-	u.pids, u.frozen = pids, frozen
+// look begins a round, whose table of this process's mounts it takes.
+func (u *users) look(pids []int, table mountTable, frozen bool, due func(key string) bool) (err error) {
+	u.pids, u.table, u.frozen = pids, table, frozen
 	u.outdate()
-	if u.table, err = readMounts(); err != nil {
-		return err
-	}
 	u.bySystem = u.table.bySystem()
 	here, _ := os.Readlink("/proc/self/ns/mnt")
 	first, _ := os.Readlink(u.task.Recorder.machineProc() + "/1/ns/mnt")
@@ -383,7 +389,7 @@ func UsedByOthers(machine, path string) (who string, err error) {
 		return "", err
 	}
 	u := &users{task: Task{Machine: machine}, private: true}
-	if err := u.lookAtAll(nil); err != nil {
+	if err := u.lookFromOutside(); err != nil {
 		return "", err
 	}
 	if who := cmp.Or(u.sharer(path, flagPrivate), u.supplier(path)); who != "" {
