@@ -229,14 +229,13 @@ func (k *areaKind) receive(t *Standby) error {
 		return err
 	}
 	t.mapped.learn(m.Files)
-	if m.Changed {
-		t.areas = fromBytes[area](m.Areas)
-		if err := changeAreas(t, compareAreas(k.previous, t.areas)); err != nil {
-			return err
-		}
-		k.previous = t.areas
+	if !m.Changed {
+		return nil
 	}
-	return t.mapped.settle(t)
+	t.areas = fromBytes[area](m.Areas)
+	changes := compareAreas(k.previous, t.areas)
+	k.previous = t.areas
+	return changeAreas(t, changes)
 }
 
 func changeAreas(t *Standby, changes []areaChange) error {

@@ -4,12 +4,17 @@ package standby
 
 import "time"
 
-// fileKind is the place in the last round by which the task's files must have arrived. The caller carries them.
+// fileKind maps the task's files, which the caller carries. In the last round it first waits for them.
 type fileKind struct{}
 
 func (fileKind) send(*Source) error { return nil }
 
-func (fileKind) receive(t *Standby) error { return t.awaitFiles() }
+func (fileKind) receive(t *Standby) error {
+	if err := t.awaitFiles(); err != nil {
+		return err
+	}
+	return t.mapped.settle(t)
+}
 
 // awaitFiles returns at once in the earlier rounds, when the files are still changing. It may be repeated.
 func (t *Standby) awaitFiles() error {

@@ -71,9 +71,10 @@ func newKinds() []namedKind {
 		{"login", new(loginKind)},
 		{"handlers", new(handlerKind)}, // They come before any signal is queued, since SIG_IGN discards those.
 		{"threads", new(endedKind)},
-		{"files", new(fileKind)}, // They come before the pages, which a change to a mapped file could drop.
 		{"areas", new(areaKind)},
-		{"pages", new(pageKind)},
+		{"pages", new(pageKind)}, // They do not wait for the files, which are often the last to arrive.
+		{"files", new(fileKind)},
+		{"pages of files", new(filePageKind)},  // A change to a mapped file could drop them.
 		{"merging of areas", new(mergingKind)}, // An area's first page settles what it can merge with.
 		{"threads", new(threadKind)},           // The first gives up its privileges here.
 		{"asynchronous I/O", new(aioKind)},

@@ -11,46 +11,74 @@ import (
 	"perch.example/perch/internal/move/part/precopy"
 )
 
-// pageKind carries private memory. A round has two lists of spans, and then the bytes of the second.
-type pageKind struct{ room []byte }
+// pageKind carries anonymous memory. A round has lists of spans, and then the bytes of those to send.
+type pageKind struct{}
 
 type pageLists struct {
 	// These have the bytes of lists of spans.
 	Drop, Send, Huge []byte
-	// Copied counts the bytes of its own that the process has in files' areas.
+}
+
+// filePageKind carries the pages that the process has written in files' private areas, in the same way.
+type filePageKind struct{}
+
+type filePageList struct {
+	Send []byte
+	// Copied counts the bytes of all such pages.
 	Copied uint64
 }
 
 const hugeSize = 2 << 20
 
-// pageChunk is the most that is read or written at once. It fits a processor's second cache.
-const pageChunk = 256 << 10
-
-func (k *pageKind) send(s *Source) error {
+func (pageKind) send(s *Source) (err error) {
 	if s.tree.isTrial {
 		return nil
 	}
-	changes, err := s.writes.Scan(s.private, s.emptied, s.frozen)
-	if err != nil {
+	if s.changes, err = s.writes.Scan(s.private, s.emptied, s.frozen); err != nil {
 		return refuseUntracked(err)
 	}
-	if err := s.put(pageLists{bytesOfAll(changes.Drop), bytesOfAll(changes.Send), bytesOfAll(changes.Huge), changes.Copied}); err != nil {
+	if err := s.put(pageLists{bytesOfAll(s.changes.Drop), bytesOfAll(s.changes.Send), bytesOfAll(s.changes.Huge)}); err != nil {
 		return err
 	}
 	s.pageBytes = 0
-	err = k.eachChunk(changes.Send, func(spans []precopy.Span, room []byte) error {
-		if err := s.writes.ProtectAgain(spans[len(spans)-1].End); err != nil {
+	return sendPages(s, s.changes.Send)
+}
+
+func (filePageKind) send(s *Source) error {
+	if s.tree.isTrial {
+		return nil
+	}
+	if err := s.put(filePageList{bytesOfAll(s.changes.OfFiles), s.changes.Copied}); err != nil {
+		return err
+	}
+	return sendPages(s, s.changes.OfFiles)
+}
+
+func sendPages(s *Source, pages []precopy.Span) error {
+	reader := copier{
+		copy: func(c *chunk) error {
+			// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
+			if !s.writes.Read(c.spans, c.data) && s.frozen {
+				return refuse("some of those from %#x on cannot be read", c.spans[0].Start)
+			}
+			return nil
+		},
+		then: func(c *chunk) error {
+			s.pageBytes += uint64(len(c.data))
+			_, err := s.stream.Write(c.data)
+			return err
+		},
+	}
+	defer reader.abandon()
+	for c := range chunksOf(pages) {
+		if err := s.writes.ProtectAgain(c.end()); err != nil {
 			return refuseUntracked(err)
 		}
-		// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
-		if !s.writes.Read(spans, room) && s.frozen {
-			return refuse("some of those from %#x on cannot be read", spans[0].Start)
+		if err := reader.begin(c); err != nil {
+			return err
 		}
-		s.pageBytes += uint64(len(room))
-		_, err := s.stream.Write(room)
-		return err
-	})
-	if err != nil {
+	}
+	if err := reader.finish(); err != nil {
 		return err
 	}
 	return s.stream.Flush()
@@ -64,7 +92,7 @@ func refuseUntracked(err error) error {
 	return err
 }
 
-func (k *pageKind) receive(t *Standby) error {
+func (pageKind) receive(t *Standby) error {
 	var lists pageLists
 	if err := t.get(&lists); err != nil {
 		return err
@@ -76,39 +104,65 @@ func (k *pageKind) receive(t *Standby) error {
 	if err := t.stub.run(t.pid); err != nil {
 		return err
 	}
-	huge := fromBytes[precopy.Span](lists.Huge)
-	err := k.eachChunk(send, func(spans []precopy.Span, room []byte) (err error) {
-		if huge, err = makeHugePages(t, huge, spans[len(spans)-1].End); err != nil {
-			return err
-		}
-		if _, err := io.ReadFull(t.stream, room); err != nil {
-			return err
-		}
-		for _, s := range spans {
-			if err := writePages(t, room[:s.Size()], s.Start); err != nil {
+	if err := t.rseqs.mend(t, drop); err != nil {
+		return err
+	}
+	return receivePages(t, send, fromBytes[precopy.Span](lists.Huge))
+}
+
+func (filePageKind) receive(t *Standby) error {
+	var list filePageList
+	if err := t.get(&list); err != nil {
+		return err
+	}
+	if err := receivePages(t, fromBytes[precopy.Span](list.Send), nil); err != nil {
+		return err
+	}
+	return t.mapped.checkCopies(t, list.Copied)
+}
+
+// receivePages takes the bytes of some pages, among which are some blocks that are to be huge.
+func receivePages(t *Standby, pages, huge []precopy.Span) (err error) {
+	if t.frozen || t.process.NoHugePages { // The freeze makes none, since finding one can take long.
+		huge = nil
+	}
+	writer := copier{copy: func(c *chunk) error {
+		data := c.data
+		for _, s := range c.spans {
+			if err := writePages(t, data[:s.Size()], s.Start); err != nil {
 				return err
 			}
-			room = room[s.Size():]
+			data = data[s.Size():]
 		}
 		return nil
-	})
-	if err != nil {
+	}}
+	defer writer.abandon()
+	for c := range chunksOf(pages) {
+		if len(huge) > 0 && huge[0].Start < c.end() {
+			if err := writer.finish(); err != nil { // No lone page may be written while huge ones are on.
+				return err
+			}
+			if huge, err = makeHugePages(t, huge, c.end()); err != nil {
+				return err
+			}
+		}
+		if _, err := io.ReadFull(t.stream, c.data); err != nil {
+			return err
+		}
+		if err := writer.begin(c); err != nil {
+			return err
+		}
+	}
+	if err := writer.finish(); err != nil {
 		return err
 	}
-	if err := errors.Join(t.rseqs.mend(t, drop), t.rseqs.mend(t, send)); err != nil {
-		return err
-	}
-	return t.mapped.checkCopies(t, lists.Copied)
+	return t.rseqs.mend(t, pages)
 }
 
 // makeHugePages is for the blocks that are about to be written, up to an address, and returns the rest. A standby otherwise
-// has huge pages off until its last round, or each lone page that it is given would take 2 MiB. The freeze makes none, since
-// finding one can take long.
+// has huge pages off until its last round, or each lone page that it is given would take 2 MiB.
 func makeHugePages(t *Standby, blocks []precopy.Span, upTo uint64) (rest []precopy.Span, _ error) {
 	const ahead = 8 << 20
-	if len(blocks) == 0 || blocks[0].Start >= upTo || t.frozen || t.process.NoHugePages {
-		return blocks, nil
-	}
 	t.stub.add(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
 	for len(blocks) > 0 && blocks[0].Start < upTo+ahead {
 		if a := t.areaAt(blocks[0].Start); a != nil && a.Flags&unix.PROT_WRITE != 0 && a.Flags&vmKey == 0 {
@@ -128,30 +182,4 @@ func writePages(t *Standby, data []byte, address uint64) error {
 		return refuse("those at %#x cannot be written in the standby: %v", address, err)
 	}
 	return nil
-}
-
-// eachChunk calls f for as many pages at a time as fit a chunk, with room for just those.
-func (k *pageKind) eachChunk(spans []precopy.Span, f func(spans []precopy.Span, room []byte) error) error {
-	if k.room == nil {
-		k.room = make([]byte, pageChunk)
-	}
-	var chunk []precopy.Span
-	var size uint64
-	for _, s := range spans {
-		for s.Start < s.End {
-			part := precopy.Span{Start: s.Start, End: min(s.End, s.Start+pageChunk-size)}
-			chunk, size, s.Start = append(chunk, part), size+part.Size(), part.End
-			if size < pageChunk {
-				continue
-			}
-			if err := f(chunk, k.room); err != nil {
-				return err
-			}
-			chunk, size = chunk[:0], 0
-		}
-	}
-	if size == 0 {
-		return nil
-	}
-	return f(chunk, k.room[:size])
 }

@@ -103,7 +103,7 @@ func readSharedDevice() (uint64, error) {
 }
 
 // sharedMemoryKind carries the pages of those objects. A round lists them all, and then has the bytes of their changes.
-type sharedMemoryKind struct{ chunks pageKind }
+type sharedMemoryKind struct{}
 
 type objectChanges struct {
 	Object sharedObject
@@ -139,14 +139,13 @@ func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
 	}
 	tree.sharedBytes = 0
 	for _, c := range all {
-		err := k.chunks.eachChunk(fromBytes[precopy.Span](c.Send), func(spans []precopy.Span, room []byte) error {
-			tree.shared[c.Object].Read(spans, room)
-			tree.sharedBytes += uint64(len(room))
-			_, err := tree.root.stream.Write(room)
-			return err
-		})
-		if err != nil {
-			return err
+		for pages := range chunksOf(fromBytes[precopy.Span](c.Send)) {
+			tree.shared[c.Object].Read(pages.spans, pages.data)
+			tree.sharedBytes += uint64(len(pages.data))
+			if _, err := tree.root.stream.Write(pages.data); err != nil {
+				return err
+			}
+			pages.free()
 		}
 	}
 	return nil

@@ -102,6 +102,7 @@ type Source struct {
 	areas     []areaRecord
 	private   []precopy.Private
 	emptied   []precopy.Span
+	changes   precopy.Changes
 	pageBytes uint64
 	views     []sharedView
 	// deathSignal is what a child has asked for at its parent's death.

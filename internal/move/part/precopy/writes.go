@@ -16,6 +16,8 @@ type Writes struct {
 	// held has the pages that the copy has been given, and stale those of them that could not be read, or were pinned.
 	held, stale set
 	copies      fileCopies
+	// reading guards stale and copies from one Read against another.
+	reading sync.Mutex
 	// long has the long runs of anonymous pages that this round has yet to protect again.
 	long set
 	// frozen says that the last scan was the freeze's, so no page needs a mark.
@@ -67,8 +69,8 @@ func (w *Writes) Register(areas []Listed) { w.tracker.faults.registerNew(areas) 
 
 // Changes are what a copy needs.
 type Changes struct {
-	// Send has the pages that it must be given, and Drop those that it must drop.
-	Send, Drop []Span
+	// Send has the anonymous pages that it must be given, and OfFiles those in files' areas. Drop has those that it must drop.
+	Send, OfFiles, Drop []Span
 	// Huge has those of Send that are new to it, and fill blocks that the process has had as huge pages.
 	Huge []Span
 	// Copied counts the bytes that it then has of its own in files' areas.
@@ -118,7 +120,8 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	data := copied.plus(found.data).plus(quiet)
 	clean = clean.plus(found.clean).plus(quiet).minus(found.moved)
 	clean = clean.plus(w.inherited(data.within(held)))
-	changes := Changes{Send: data.minus(held.within(clean).minus(setOf(w.stale...))), Drop: held.minus(data), Copied: copied.size()}
+	lacking := data.minus(held.within(clean).minus(setOf(w.stale...)))
+	changes := Changes{Send: lacking.minus(copied), OfFiles: lacking.within(copied), Drop: held.minus(data), Copied: copied.size()}
 	for _, s := range data.minus(held).within(w.tracker.wasHuge) {
 		if blocks := s.inner(huge); blocks.Size() > 0 {
 			changes.Huge = append(changes.Huge, blocks)
@@ -126,7 +129,7 @@ func (w *Writes) Scan(areas []Private, emptied []Span, frozen bool) (Changes, er
 	}
 	w.long = nil
 	if !frozen {
-		w.long = slices.DeleteFunc(set(changes.Send).within(anonymous), func(s Span) bool { return s.Size() < huge })
+		w.long = slices.DeleteFunc(slices.Clone(changes.Send), func(s Span) bool { return s.Size() < huge })
 	}
 	w.held, w.stale, w.frozen = data, nil, frozen
 	return changes, nil
@@ -159,7 +162,7 @@ func (w *Writes) checkNoPins() error {
 	if err != nil {
 		return Untracked(err.Error())
 	}
-	w.tracker.mayPin = w.tracker.mayPin || pins
+	w.tracker.mayPin.CompareAndSwap(false, pins)
 	w.tracker.awaitOutsiders()
 	return nil
 }
@@ -183,21 +186,29 @@ func (w *Writes) ProtectAgain(upTo uint64) error {
 }
 
 // Read fills b with the pages of some spans, and reports whether it could. That may fail while the process runs, and the
-// next scan then lists the span again.
+// next scan then lists the span again. Calls may run beside each other, and beside ProtectAgain.
 func (w *Writes) Read(spans []Span, b []byte) bool {
-	whole := true
+	var pinned, unread []Span
+	rest := b
 	for _, s := range spans {
 		if !w.frozen {
-			w.stale = append(w.stale, w.tracker.pinned(s)...)
+			pinned = append(pinned, w.tracker.pinned(s)...)
 		}
-		if !w.tracker.read(s, b[:s.Size()]) {
-			w.stale, whole = append(w.stale, s), false
-		} else if !w.frozen {
+		if !w.tracker.read(s, rest[:s.Size()]) {
+			unread = append(unread, s)
+		}
+		rest = rest[s.Size():]
+	}
+	w.reading.Lock()
+	defer w.reading.Unlock()
+	w.stale = append(append(w.stale, pinned...), unread...)
+	for _, s := range spans {
+		if !w.frozen && !slices.Contains(unread, s) {
 			w.copies.mark(s, b[:s.Size()])
 		}
 		b = b[s.Size():]
 	}
-	return whole
+	return unread == nil
 }
 
 // Close leaves the process as it was.
