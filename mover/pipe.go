@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/ready"
 	"perch.example/perch/internal/linux/splice"
 )
 
@@ -150,20 +151,18 @@ func (p *statePipe) Read(b []byte) (int, error) {
 // readCounted counts bytes as they leave the pipe, so that drain finds each in one place or the other.
 func (p *statePipe) readCounted(b []byte) (n int, err error) {
 	raw, _ := p.ours.SyscallConn() // fails only for a nil file
-	if err := raw.Read(func(fd uintptr) bool {
+	err = ready.Read(raw, func(fd int) (err error) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		n, err = unix.Read(int(fd), b)
+		n, err = unix.Read(fd, b)
 		n = max(n, 0)
 		p.read += uint64(n)
-		return !errors.Is(err, unix.EAGAIN)
-	}); err != nil {
-		return 0, err
-	}
+		return os.NewSyscallError("read", err)
+	})
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return n, os.NewSyscallError("read", err)
+	return n, err
 }
 
 func (p *statePipe) pass(bytes uint64) {

@@ -4,12 +4,13 @@
 package splice
 
 import (
-	"errors"
 	"io"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/ready"
 )
 
 const (
@@ -80,16 +81,13 @@ func (w *Writer) lend(b []byte) (lent int) {
 		return 0
 	}
 	copy(part, b)
-	_ = raw.Write(func(fd uintptr) (done bool) {
-		for lent < len(part) {
-			n, err := unix.Vmsplice(int(fd), []unix.Iovec{{Base: &part[lent], Len: uint64(len(part) - lent)}}, flags)
-			if err != nil && !errors.Is(err, unix.EINTR) {
-				return !errors.Is(err, unix.EAGAIN)
-			}
+	for err == nil && lent < len(part) {
+		err = ready.Write(raw, func(fd int) error {
+			n, err := unix.Vmsplice(fd, []unix.Iovec{{Base: &part[lent], Len: uint64(len(part) - lent)}}, flags)
 			lent += max(n, 0)
-		}
-		return true
-	})
+			return err
+		})
+	}
 	w.next = (w.next + lent) % len(w.ring)
 	return lent
 }
