@@ -56,7 +56,7 @@ const (
 	vmPassing = vmTracked | vmSoftDirty | vmAccounted
 	vmAdvice  = vmSequential | vmRandom | vmDontFork | vmWipeOnFork | vmDontDump | vmHuge | vmNoHuge
 	// vmChangeable can change without the loss of pages.
-	vmChangeable = vmAccess | vmKey | vmAdvice
+	vmChangeable = vmAccess | vmKey | vmAdvice | vmLocks
 	vmCarried    = vmChangeable | vmSharedWrites | vmMayAccess | vmShared | vmGrowsDown | vmNoReserve | vmDroppable
 )
 
@@ -105,10 +105,10 @@ func (a *area) canBecome(b *area) bool {
 		(a.Flags^b.Flags)&^a.changeable() == 0
 }
 
-// changeable leaves out the advice for a file's area, whose place anonymous memory may be holding.
+// changeable leaves out the advice and locks of a file's area, whose place anonymous memory may be holding.
 func (a *area) changeable() uint64 {
 	if a.hasFile() {
-		return vmChangeable &^ vmAdvice
+		return vmChangeable &^ (vmAdvice | vmLocks)
 	}
 	return vmChangeable
 }
@@ -250,6 +250,7 @@ func changeAreas(t *Standby, changes []areaChange) error {
 		case c.verb == reprotect:
 			advise(t, c.area, c.oldFlags)
 			protect(t, c.area)
+			lockInMemory(t, c.area, c.oldFlags)
 		case c.hasFile():
 			t.mapped.holdPlace(t, c.area)
 		default:
@@ -317,6 +318,7 @@ func mapArea(t *Standby, a area, fd int) {
 	if a.Flags&vmKey != 0 {
 		protect(t, a)
 	}
+	lockInMemory(t, a, 0)
 }
 
 // keepingPages makes the calls that mapAfresh adds for each of some areas, and then gives them their own pages back.

@@ -120,6 +120,8 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"mapped-files", root},
 		{"mapped-locks", root},
 		{"late-locks", root},
+		{"locked-memory", nobody},
+		{"all-locked", root},
 		{"divided-area", root},
 		{"new-divided-areas", root},
 		{"sleeping-threads", root},

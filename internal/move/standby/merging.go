@@ -86,11 +86,13 @@ func (f family) mapAsOne(t *Standby) {
 		whole.Flags &= a.Flags
 	}
 	whole = whole.opened()
+	whole.Flags &^= vmLocks
 	mapArea(t, whole, noFile)
 	giveAnonVMA(t, whole)
 	for _, a := range f {
 		advise(t, a, whole.Flags)
 		protect(t, a)
+		lockInMemory(t, a, 0)
 	}
 }
 
@@ -109,7 +111,7 @@ func giveAnonVMA(t *Standby, a area) {
 		page = a.End - pageSize
 	}
 	t.stub.add(unix.SYS_MADVISE, page, pageSize, unix.MADV_POPULATE_WRITE)
-	t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), unix.MADV_DONTNEED)
+	t.stub.add(unix.SYS_MADVISE, a.Start, a.Size(), dropPages)
 }
 
 // mayMergeWithWritten is false of room that has never been charged as memory. To open that could exceed the host's limit,

@@ -99,7 +99,7 @@ func (pageKind) receive(t *Standby) error {
 	}
 	drop, send := fromBytes[precopy.Span](lists.Drop), fromBytes[precopy.Span](lists.Send)
 	for _, s := range drop {
-		t.stub.add(unix.SYS_MADVISE, s.Start, s.Size(), unix.MADV_DONTNEED)
+		t.stub.add(unix.SYS_MADVISE, s.Start, s.Size(), dropPages)
 	}
 	if err := t.stub.run(t.pid); err != nil {
 		return err

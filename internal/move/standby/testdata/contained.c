@@ -279,6 +279,40 @@ static void divided_area(void) {
 	}
 }
 
+static long status_kibibytes(const char *key) {
+	char text[4096] = {};
+	int fd = open("/proc/self/status", O_RDONLY);
+	CHECK(read(fd, text, sizeof text - 1) > 0 && !close(fd));
+	return atol(strstr(text, key) + strlen(key));
+}
+
+// One part of an area is locked and unlocked all the time.
+static void *relock(void *area) {
+	for (;; usleep(300)) CHECK(random() % 2 ? !mlock(area, 4 * page) : !munlock(area, 4 * page));
+}
+
+static void locked_memory(void) {
+	char *area = mmap(0, 16 * page, RW, anonymous, -1, 0), *sparse = mmap(0, 1024 * page, RW, anonymous, -1, 0);
+	memset(area, 7, 16 * page);
+	CHECK(!mlock(area + 8 * page, 8 * page) && !mlock2(sparse, 1024 * page, MLOCK_ONFAULT));
+	CHECK(!pthread_create(&(pthread_t){0}, 0, relock, area));
+	FOR_EACH_QUESTION {
+		sparse[0]++;
+		CHECK(status_kibibytes("VmLck:") >= 1032 * page / 1024 && area[0] == 7 && area[15 * page] == 7 && sparse[0] == count);
+		CHECK(status_kibibytes("RssAnon:") < 512 * page / 1024);
+		CHECK(madvise(sparse, page, MADV_DONTNEED) && errno == EINVAL);
+	}
+}
+
+// mlockall takes in files, the stack and a closed area.
+static void all_locked(void) {
+	char *closed = mmap(0, 64 * page, PROT_NONE, anonymous, -1, 0);
+	unsigned char present;
+	if (mlockall(MCL_CURRENT)) unsupported();
+	long locked = status_kibibytes("VmLck:");
+	FOR_EACH_QUESTION CHECK(status_kibibytes("VmLck:") == locked && !mincore(closed, page, &present) && !present);
+}
+
 #include "divided.h"
 
 static void new_divided_areas(void) {
@@ -582,6 +616,8 @@ int main(int argc, char **argv) {
 	KIND(late_locks);
 	KIND(dropped_pages);
 	KIND(own_memory);
+	KIND(locked_memory);
+	KIND(all_locked);
 	KIND(divided_area);
 	KIND(new_divided_areas);
 	KIND(timed_waits);
