@@ -1,0 +1,86 @@
+# The speed of a copy, and `container-rack`
+
+## The problem
+
+`container-rack` had a p99 stall of 400 to 680 ms against a target of 150, a drain of 46 s against 31, and writes that waited 200 ms during a copy against 50. **These targets are still missed.**
+
+Unless a line says otherwise, figures are single runs on an otherwise idle virtual machine of 32 AMD EPYC threads, and "stolen" is in cores. Every value was right in every run.
+
+## The roofline
+
+| | Needs | Has |
+|---|---|---|
+| The fuller source's link | 18.8 s | 31 s |
+| The traffic alone, in the drain: packets' loops 9, clients 2, servers 3 | 14 threads | 32, on 16 cores |
+| Copying 43 GiB in 31 s, at 7.4 CPU-seconds a GiB for both ends | 10 threads | |
+| The same at the least that these kernels allow, 4.4 | 6 threads | |
+| 100 moves' fixed costs, at 1.3 s | 4 threads | |
+
+The 4.4 is one read through `/proc` (0.5), the cipher twice (1.0), TCP with the veth's interrupts (1.7), and one write through `/proc` with its new pages (1.2). So a drain of 31 s needs 24 to 28 busy threads. Today's of 46 s has 24, and its tasks already wait for cores.
+
+## What the time is made of
+
+Three runs of 897b6ee3 had stalls of 646, 490 and 2,886 ms and drains of 46, 49 and 60 s, with 0.03, 0.10 and 1.5 stolen.
+
+**A freeze was mostly the files' last round,** though most tasks had no file to send.
+
+| ms into the freeze | Median of 100 | The three longest |
+|---|---|---|
+| The source has sent its last pages | 16 | 15, 41, 21 |
+| And its files | 28 | 274, 244, 94 |
+| The target has applied the files | 44 | 312, 264, 189 |
+| The task runs | 59 | 329, 283, 197 |
+
+**Wrong guess:** that this was the target's `fsync`, behind other arrivals' writes. That took 1.2 to 1.8 ms at the median and 48 at worst, and syncing arrivals each 2 MiB in place of 32 changed nothing.
+The longest steps, of up to 154 ms, were those that read a table of mounts. Each read takes a lock that the whole kernel shares, and every start of a container takes it for writing. A freeze made five such reads in turn.
+
+**The busy redis's stall was its throttle.** Its rounds had 645, 332, 206 and 134 MiB, and then four more were throttled, for 1.2 s. Its freeze was 137 ms of its stall of 646.
+
+**Its slow writes are not the throttle's.** Their median is 50 to 100 ms from the drain's first seconds to its last. Its thread ran for 36% of the time and waited for a core for 57%, while a quarter of the machine was idle (1.9 stolen).
+By reading, the benchmark makes that worse than a real host would. Its machines are sibling cgroups, and a cgroup's weight is divided among the cores by its load. An agent has 100 times a container's weight, so on a container's core its machine has almost none against the other machines. That was not tested.
+
+**A stream ran at 200 to 280 MiB/s,** and 540 alone. None of its six threads was busy for half of the time, and each waited for both neighbours. So it is bound by how soon threads are woken, through buffers of 1 MiB. A pipe cannot be larger without `CAP_SYS_RESOURCE`.
+
+## What was tried in the drain
+
+| Build, each adding to the one above | Stolen | The 9 GiB's first round, s | Drain, s | Median freeze, ms |
+|---|---|---|---|---|
+| Before | 0.03; 0.10; 1.5 | 34; 36; 44 | 46; 49; 60 | 53; 61; 80 |
+| Pages on four threads at each end | 2.4 | 51 | 60 | 66 |
+| And buffers eight times as large in the agent | 0.55 | 38 | 48 | 59 |
+| And CUBIC, and eight times the movers' weight | 0.87 | 36 | 49 | 73 |
+
+| The changes below, all together | Stolen | The 9 GiB's first round, s | Drain, s | Median freeze, ms |
+|---|---|---|---|---|
+| As they are | 1.9 | 47 | 57 | 62 |
+| With streams in Go's poller | 4.3 | 58 | 74 | 76 |
+| With CUBIC | 2.9 | 48 | 63 | 66 |
+
+**These runs follow the stolen time, and show no gain in the rate.** The one with 4.3 stolen says nothing of speed. It broke the promise of 2 s: the busy redis got 23% of a core, and fell 30 s behind.
+The larger buffers, CUBIC and the weight were not kept.
+
+## The changes
+
+| Change | Why |
+|---|---|
+| The files' last round reads its tables of mounts at once, and the target looks at its neighbours while the source works | Two waits for that lock in turn, and not five |
+| Anonymous pages do not wait for the files | Only the pages of mapped files depend on them |
+| Rounds that shrink by a tenth go on unthrottled, if all that they would send is an eighth of the first | A throttle slows a server only by a backlog |
+| Pages are read and written on a few threads, and a long round goes in chunks of 1 MiB | The target's sorter and engine take turns for each chunk |
+| A conduit seals each piece whole, under a key that its TLS session exports | TLS copies each twice at either end. The ends agree on it in the handshake, so 0.6 keeps to TLS. |
+| A busy stream waits in `poll`, and not in Go's poller | No thread is in that poller while the packets' loop runs, or the stream |
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| A connection between the movers, with no agent or pipe | It would save about 2 of the 7.4 CPU-seconds, four of the six threads, and take the cipher from the agent's top priority. It is the next step. The agent's caps, holds, progress and fall back to datagrams must then go along. |
+| `UFFDIO_COPY` for a standby's new pages | The profile suggests 0.3 CPU-seconds a GiB. |
+| Keeping a table of mounts from round to round | Nothing tells of a rename above a mount. |
+| Syncing beside the standby's last steps | The sync opens and closes files, which a restored watch would hear. |
+| Holding the throttle until the stop | A server works off its backlog in that moment, which its clients gain by. |
+
+## A source's extra memory
+
+In three runs the excess was 530 to 700 MiB for most of the drain, of which 170 was containers that had grown. The rest lay outside every container, so in the movers and the agent.
+Single samples reached 3,855 and 4,433 MiB, about the size of the busy redis. That suggests a count of a copy that is being freed, but it was not proved.
