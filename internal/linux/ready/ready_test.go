@@ -37,7 +37,8 @@ func TestMoreThanFitsArrivesWholeAndThenEnds(t *testing.T) {
 
 func TestClosingEndsAWait(t *testing.T) {
 	from, _ := newPipe(t)
-	go from.Close() //nolint:errcheck // The read shows its effect.
+	go func() { _ = from.Close() }() // The read shows its effect.
+
 	if _, err := streamOf(from).Read(make([]byte, 1)); err == nil || err == io.EOF { //nolint:errorlint // Nothing wraps it.
 		t.Errorf("the read gave %v", err)
 	}

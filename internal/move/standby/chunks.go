@@ -103,7 +103,7 @@ func (c *copier) finishAllBut(count int) (err error) {
 // abandon waits for the copies that a failure has left under way.
 func (c *copier) abandon() {
 	for _, begun := range c.begun {
-		<-begun.copied
+		<-begun.copied //nolint:errcheck // The caller has the first failure.
 	}
 	c.begun = nil
 }
