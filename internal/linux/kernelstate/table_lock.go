@@ -25,7 +25,7 @@ func locks(s scope) link {
 			return
 		}
 		lists := object{address, w.read(address, size)}
-		held := append(w.list(lists, flocks, node), w.list(lists, ranges, node)...)
+		held := append(w.sharedList(lists, flocks, node), w.sharedList(lists, ranges, node)...)
 		for _, holder := range [...]uint64{o.address, files.in(w.leader.raw)} {
 			for _, address := range held {
 				if w.value(address, owner) == holder {
@@ -33,10 +33,33 @@ func locks(s scope) link {
 				}
 			}
 		}
-		for _, address := range w.list(lists, leases, node) { // A lease begins as a lock does.
+		for _, address := range w.sharedList(lists, leases, node) { // A lease begins as a lock does.
 			if w.value(address, file) == o.address {
 				w.obstacle(Unsupported, "the file has a lease")
 			}
 		}
 	}}
+}
+
+// sharedList is list for one that other processes change, as they do the locks of a shared file, or of the one inode that every
+// eventfd has. An entry that has been removed leads to itself or astray, and the walk then starts again.
+func (w *walker) sharedList(o object, head, node place) []uint64 {
+	const tries = 8
+	end := head.address(o.address)
+	if first := head.in(o.raw); first == end || first == 0 {
+		return nil
+	}
+	for range tries {
+		var all []uint64
+		last, next := end, w.fresh(end)
+		for next != end && next != last && int64(next) < 0 && len(all) < maxListLength { // No kernel address is positive.
+			all = append(all, next-node.address(0))
+			last, next = next, w.fresh(next)
+		}
+		if next == end {
+			return all
+		}
+	}
+	w.obstacle(Unreadable, "the list does not end")
+	return nil
 }
