@@ -11,7 +11,8 @@ var areaTable = table{
 	name: "vm_area_struct",
 	rules: []rule{
 		ignored("vm_start vm_end", "They are the entry's key."),
-		exceptBits("vm_flags", always(passingAreaFlags), "The mover tracks writes with two of those bits. The third notes how the area was once charged."),
+		exceptBits("vm_flags", always(passingAreaFlags|mayExecute), "The mover tracks writes with two of those bits. The third notes how the area was once charged, and may_execute has the fourth."),
+		derived("may_execute", "", "It is that flag, but for a ring's memory, which only some kernels would let a process run.", mayBeCode),
 		ignored("flags __vm_flags", "They are other names for vm_flags."),
 		followed("vm_file", "mapped file", "It is what the area shows."),
 		derived("offset", "vm_pgoff __vm_anon_pgoff_lo __vm_anon_pgoff_hi",
@@ -30,6 +31,23 @@ var areaTable = table{
 
 // passingAreaFlags are VM_UFFD_WP, VM_SOFTDIRTY and VM_ACCOUNT.
 const passingAreaFlags = 0x1000 | 0x8000000 | 0x100000
+
+// mayExecute is VM_MAYEXEC.
+const mayExecute = 0x40
+
+func mayBeCode(s scope) link {
+	const mixedMap = 0x10000000
+	flags, file, files := s.member("vm_flags"), s.member("vm_file"), s.of("file")
+	typer, size := newFileTyper(files), files.size()
+	return link{number: func(w *walker, o object) uint64 {
+		if address := file.in(o.raw); flags.in(o.raw)&mixedMap != 0 && address != 0 {
+			if _, magic := typer.of(w, object{address, w.read(address, size)}); magic == unix.ANON_INODE_FS_MAGIC {
+				return 0
+			}
+		}
+		return flags.in(o.raw) & mayExecute
+	}}
+}
 
 var mappedFileTable = table{
 	name: "mapped file", structure: "file", shared: true,

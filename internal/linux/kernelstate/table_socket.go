@@ -18,16 +18,16 @@ var socketTable = table{
 	},
 }
 
-// socketFlags has SO_PASSCRED, SO_PASSSEC and SO_PASSPIDFD, which Linux 6.16 moved into the sock, and then SOCK_SUPPORT_ZC and
-// SOCK_CUSTOM_SOCKOPT.
+// socketFlags has SO_PASSCRED, SO_PASSSEC and SO_PASSPIDFD, which Linux 6.16 moved into the sock, and then SOCK_SUPPORT_ZC.
+// SOCK_CUSTOM_SOCKOPT is left out. It only says that this kernel's protocol has options of its own.
 func socketFlags(s scope) link {
 	const waited = 7
 	flags, pointer, sock := s.member("flags"), s.member("sk"), s.of("sock")
 	if _, haveMoved := sock.optional("sk_scm_credentials"); !haveMoved {
-		bits := numbering{waited, []int{3, 4, 7, 5, 6}}
+		bits := numbering{waited | 1<<6, []int{3, 4, 7, 5}}
 		return link{number: func(_ *walker, o object) uint64 { return bits.meaning(flags.in(o.raw)) }}
 	}
-	bits := numbering{waited, []int{absent, absent, absent, 3, 4}}
+	bits := numbering{waited | 1<<4, []int{absent, absent, absent, 3}}
 	passes := [...]place{sock.member("sk_scm_credentials"), sock.member("sk_scm_security"), sock.member("sk_scm_pidfd")}
 	family := sock.member("__sk_common.skc_family")
 	return link{number: func(w *walker, o object) uint64 {
@@ -42,10 +42,17 @@ func socketFlags(s scope) link {
 	}}
 }
 
+// socketConnected leaves out Unix sockets. Their calls go by the sock's state, and only older kernels set this one too.
 func socketConnected(s scope) link {
 	const unconnected = 1
-	state := s.member("state")
-	return link{stream: liveStream, number: func(_ *walker, o object) uint64 { return min(state.in(o.raw)-unconnected, 1) }}
+	state, pointer, family := s.member("state"), s.member("sk"), s.of("sock").member("__sk_common.skc_family")
+	size := s.of("sock").size()
+	return link{stream: liveStream, number: func(w *walker, o object) uint64 {
+		if family.in(w.read(pointer.in(o.raw), size)) == unix.AF_UNIX {
+			return 0
+		}
+		return min(state.in(o.raw)-unconnected, 1)
+	}}
 }
 
 func protocolState(s scope) link {
