@@ -63,9 +63,15 @@ func (o option) check(fd int) (err error) {
 	return err
 }
 
+// isUselessFor is true of SO_TXREHASH on any socket but TCP's. Linux 6.12 shows it on all, and newer kernels refuse it there.
+func (o option) isUselessFor(fd int) bool {
+	return o.is(unix.SOL_SOCKET, unix.SO_TXREHASH) && errors.Is(o.check(fd), unix.EOPNOTSUPP)
+}
+
 // giveOptions sets some options of one socket, and reads them back. Linux shows some values that it does not take, such
 // as defaults from a sysctl, so a refusal does not count if the socket has the value already.
 func giveOptions(fd int, all []option) error {
+	all = slices.DeleteFunc(slices.Clone(all), func(o option) bool { return o.isUselessFor(fd) })
 	// SO_TIMESTAMP_NEW would undo SO_TIMESTAMPNS_NEW.
 	slices.SortStableFunc(all, func(a, b option) int { return a.Name - b.Name })
 	for _, o := range all {

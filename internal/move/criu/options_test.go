@@ -147,3 +147,12 @@ func TestAnOptionThatCannotBeSetAgainIsFoundBeforeTheFreeze(t *testing.T) {
 		t.Errorf("the check gave %v", err)
 	}
 }
+
+// Linux 6.12 shows that option as changed on every Unix socket.
+func TestAnOlderKernelsUnixSocketIsGivenItsOptions(t *testing.T) {
+	fd := socket(unix.AF_UNIX, unix.SOCK_STREAM)
+	defer func() { _ = unix.Close(fd) }()
+	if err := giveOptions(fd, []option{{Level: unix.SOL_SOCKET, Name: unix.SO_TXREHASH}}); err != nil {
+		t.Error(err)
+	}
+}
