@@ -24,11 +24,11 @@ type prices struct {
 
 var enginePrices = map[mover.EngineName]prices{
 	mover.Standby: {
-		fixed: 10 * time.Millisecond, process: 2 * time.Millisecond, thread: 50 * time.Microsecond, descriptor: 30 * time.Microsecond,
-		tracked: 5 * time.Millisecond, hashed: 100 * time.Millisecond, copied: 3 * time.Second,
+		fixed: 20 * time.Millisecond, process: 2 * time.Millisecond, thread: 150 * time.Microsecond, descriptor: 30 * time.Microsecond,
+		tracked: 5 * time.Millisecond, hashed: 100 * time.Millisecond, copied: 2 * time.Second,
 	},
 	mover.CRIU: {
-		fixed: 60 * time.Millisecond, process: 15 * time.Millisecond, thread: time.Millisecond, descriptor: 40 * time.Microsecond,
+		fixed: 75 * time.Millisecond, process: 15 * time.Millisecond, thread: time.Millisecond, descriptor: 40 * time.Microsecond,
 		tracked: 5 * time.Millisecond, hashed: 100 * time.Millisecond, copied: 3 * time.Second,
 	},
 }
