@@ -231,3 +231,11 @@ It now mutes the source as the target restores, and waits until the source has c
 |---|---|---|
 | `TestStreamsToADeletedTaskFailPromptly` | The test was wrong. It sent as soon as the deletion was answered, but the store waits only 300 ms for a host. The starved host still ran the task, which echoed, and nothing was sent after that. | It waits until the host has stopped the task. `TestAnAnswerWaitsForTheTargetButNotForEver` checks the store's wait exactly. |
 | `restore-takes-a-listeners-address` | Its set-up builds with no network, and found a module for Windows only if an earlier job had fetched it. | `.ci/install` fetches every module. |
+
+## Two runs beside other work
+
+| Job | Cause | Fix |
+|---|---|---|
+| `TestAProcessIsBusyWhileItMayHaveAnIDInHand` | A change to SQLite's detection had not been run against it. It failed every time. | 698fd333 |
+| `TestAKilledAddWithholdsNoLaterDiscard` | It takes the first use of its context for the first call to the store. A new wait for the agent used the context before that. It failed every time. | That wait uses the context only if it must wait. The test is unchanged. |
+| `move-loses-a-timer-that-is-due` | Starved. It ran out of its 80 s in the run's first minute and a half, beside emulated guests, with 19% stolen. Every job then took about twice as long as in the run before, and those of later minutes took less. | None. It takes 30 s, and its limit stands. |

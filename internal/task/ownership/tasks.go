@@ -187,11 +187,9 @@ const startPatience = 20 * time.Second
 
 // awaitHosts is Hosts, but waits for an agent while a directory says that one is starting. At a boot, runtimes try only once.
 func (m Tasks) awaitHosts(ctx context.Context, host, starting string) ([]records.Host, error) {
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
-	defer cancel()
-	for {
+	for giveUp := time.Now().Add(startPatience); ; {
 		hosts, err := m.Hosts(host)
-		if !errors.Is(err, records.ErrNoAgent) {
+		if !errors.Is(err, records.ErrNoAgent) || time.Now().After(giveUp) {
 			return hosts, err
 		}
 		if _, absent := os.Stat(starting); absent != nil || !wait.For(ctx, 50*time.Millisecond) {
