@@ -574,8 +574,8 @@ static void output(void) {
 	for (long n = 0; step(2000); n++) need(dprintf(1, "line %ld\n", n) > 0);
 }
 
-#include "family.c"
 #include "kinds.c"
+#include "family.c"
 
 static struct { const char *name; void (*run)(void); atomic_long progress; } activities[] = {
 	{"memory", memory}, {"heap", heap}, {"growing-file", growing_file}, {"replaced-file", replaced_file}, {"direct-reads", direct_reads},

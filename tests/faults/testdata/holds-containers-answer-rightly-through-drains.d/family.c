@@ -1,7 +1,12 @@
-// The activities of busy.c that take several processes.
+// The activities of busy.c that take several processes. Their children inherit open files, so none goes with "watches".
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/un.h>
+
+// libc's random takes a lock, which another thread may hold at a fork.
+static __thread unsigned short dice[3];
+#define random() nrand48(dice)
+#define srandom(seed) memcpy(dice, &(long){seed}, sizeof dice)
 
 // start forks a child that runs some code. It closes the clients' connections, which would otherwise outlast their answers.
 #define start(child) ({ pid_t pid = fork(); need(pid >= 0); if (!pid) { leave_clients(); srandom(now()); child; _exit(0); } pid; })
@@ -260,6 +265,9 @@ static void herd(void) {
 		need(got == n);
 	}
 }
+
+#undef random
+#undef srandom
 
 #define FAMILY_ACTIVITIES {"generations", generations}, {"shared-memory", shared_memory}, {"shared-segment", shared_segment}, \
 	{"shared-memfd", shared_memfd}, {"shared-tmpfs", shared_tmpfs}, {"shared-file", shared_file}, {"turns", turns}, {"stops", stops}, \
