@@ -14,15 +14,20 @@ Those of `kinds.c` leave datagrams, messages and events unread, and keep timers,
 
 | What | Engine | Commit | How | Fixed in |
 |---|---|---|---|---|
-| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | |
+| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | Open |
 | **A timerfd that is due, and whose interrupt has yet to run, never fires.** It was lost after 7 moves, and after 17. | Standby | ee4dbecc | Reading what the comparison leaves to the engine; `move-stops-a-timerfd-that-is-due` | 9dc4397c |
-| **A child that has failed with 128 is collected as a success,** and 255 becomes 127. The news of a continued child is lost. | CRIU | ee4dbecc | `zombies` and `stops`; `move-changes-a-childs-news` | 24949d17 |
+| **A child that has failed with 128 is collected as a success,** and 255 becomes 127. The news of a continued child is lost. | CRIU | ee4dbecc | `zombies` and `stops` | 24949d17 |
 | **Forked workers swell from 58 to 299 MiB** if they share written pages of a private mapping whose file is still open. It was a regression. | CRIU | 14a9c8a0 | Reading that fix | 1a32ea92 |
 | The same, from 58 to 298 MiB | Standby | Before trees landed | The same case | |
+| **A named pipe loses its unread bytes** if only its writer has it open. | Both | 698fd333 | An odd case | ec87dca5, 4bb95d29 |
+| **A JVM's young child moves, and `destroy()` then fails in silence.** Only CRIU's path refused it. | Standby | 698fd333 | Reading; `standby-moves-a-jvms-young-child` | c1678083 |
 | The reader of a named pipe sees a hang-up before any writer has come. | CRIU | ee4dbecc | An odd case | 24949d17 |
 | A watch on a symbolic link goes deaf. | CRIU | ee4dbecc | An odd case | Refused since 24949d17 |
 | The default limit on stalls would evict a pod that prefers to move. | | 04ac5ed7 | Only reading | b1a867d6 |
-| `CLOCK_MONOTONIC_COARSE` can go back by a tick, and `CLOCK_MONOTONIC_RAW` by all that NTP has slewed the two hosts apart. | Both | ee4dbecc | Only reading, since it takes two kernels | |
+| `CLOCK_MONOTONIC_COARSE` can go back by a tick, and `CLOCK_MONOTONIC_RAW` by all that NTP has slewed the two hosts apart. | Both | ee4dbecc | Only reading, since it takes two kernels | fc3249ed, which documents the second |
+| A host of 0.6 leaves a second read-only bind writable for good, which also keeps that container off standbys. | CRIU | 698fd333 | The rolling upgrade below | |
+
+Two false refusals were found too: a timer's last overruns (811b904d), and a zombie outside the tree (a85a6989).
 
 ### What held
 
@@ -33,8 +38,26 @@ Those of `kinds.c` leave datagrams, messages and events unread, and keep timers,
 | Forked and shared memory, locks, shells and `exec` | CRIU | ee4dbecc | 104 and 132 moves, but for the zombies above |
 | Direct I/O, and AIO with requests under way | Standby; CRIU | 8f817681 | 22 and 26 moves |
 | `holds-commits-while-one-replica-is-away`, seeds 7511 to 7513 | | c14392d1 | 3,457 confirmed tasks through 111 rounds of faults, in which pins founded 54 eras |
+| A cluster of 0.6 is rolled forward, back, forward again and finished, under load (`ROLL=1`) | Both | 698fd333 | 24 restarts, 56 moves, 75,781 requests |
+| The activities of `family.c`, and a forked SQLite | Standby | Before trees landed | 242 and 24 moves |
+| Families under 50 faults that were aimed at the freeze, seed 7521 | Standby | Before trees landed | 66 moves, 21,460 requests |
+| Datagrams, messages and watches; loopback and timers; the new path of the copy | Standby | Up to c05c6e52 | 60, 114 and 90 moves |
+| `holds-postgresql-keeps-its-books-through-moves`, with cancels and a killed mover, seed 7531 | Standby | 24fd1390 | 11 moves, 8,141 transfers |
+| The log of a container with a terminal | CRIU | Up to c05c6e52 | 26 moves, no line lost |
 
-That last script did not notice a planted bug, in which no pin was ever taken for broken. The likely reason is that routers remember the latest revision, which also keeps an old log from founding an era. So it tests the whole, and not the witnesses.
+`holds-commits-while-one-replica-is-away` did not notice a planted bug, in which no pin was ever taken for broken. The likely reason is that routers remember the latest revision, which also keeps an old log from founding an era. So it tests the whole, and not the witnesses.
+
+### Changed tests
+
+Each change to an existing test was read a second time. These became looser:
+
+- Once standbys took trees, twelve guards of CRIU's fixes went by a standby, and so guarded nothing. They now ask for CRIU.
+- The bounds on the load of the BPF programs rose from 32 and 22 to 34 and 24 (8f817681).
+- A plainly opened database and a pod's writable claim are no longer refused, on purpose.
+
+### Not tested
+
+Moves between two kernels, Kubernetes, spread groups, keyrings and NUMA policies were only read. Node, nginx, gunicorn and MariaDB were not run.
 
 ## Of the standby
 

@@ -13,6 +13,11 @@ bugs:
     text: >-
       A directory in which a program has only looked files up stays behind, so after a move it reads the target's files. Declare it with `perch run --volume`.
     scripts: [undeclared-directory-stays-behind]
+  - name: move-cuts-a-blocked-write-short
+    kind: lost data
+    text: >-
+      A live move, like any stop, ends a blocked `write` or `send` that is partly done, and a `recv` with `MSG_WAITALL`, with a short count. A program that ignores the count loses the rest, as Python's `print` does under `PYTHONUNBUFFERED`. Buffer its output, or move it cold.
+    scripts: [move-cuts-a-blocked-write-short]
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-

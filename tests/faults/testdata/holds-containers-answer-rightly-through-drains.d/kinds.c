@@ -40,8 +40,10 @@ static void messages(void) {
 	}
 }
 
+// expect_event waits, since a file's last closing and a watch's end come only when a mover too has let go of them.
 static void expect_event(int fd, int watch, int mask) {
 	struct { struct inotify_event head; char name[16]; } event = {};
+	while (poll(&(struct pollfd){fd, POLLIN}, 1, 8000) < 0) need(errno == EINTR);
 	need(read(fd, &event, mask & (IN_IGNORED | IN_DELETE_SELF) ? sizeof event.head : sizeof event) > 0);
 	if (event.head.wd != watch || event.head.mask != mask) fail("the event is %#x of watch %d, and not %#x of %d", event.head.mask, event.head.wd, mask, watch);
 }
