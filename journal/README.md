@@ -12,16 +12,26 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and how containers run on workers |
 | [separate-machines](separate-machines.md) | Drains of containers on nine machines: 0.6, CRIU and the standby, and what binds |
+| [whole-rack](whole-rack.md) | The whole rack on 135 machines: what held, what broke, and what binds |
+| [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
 | [standby](standby.md) | A second engine, which builds the task on its target while it runs: design, figures and what is left |
 | [standby-kinds](standby-kinds.md) | What a standby carries |
 | [standby-threads](standby-threads.md) | Its threads, and what each part of its freeze costs |
 | [standby-connections](standby-connections.md) | Its connections, and the random test under kills |
+| [standby-trees](standby-trees.md) | Trees of processes: stages, forks that keep memory shared, sessions, and figures |
+| [standby-descriptors](standby-descriptors.md) | Its Unix and UDP sockets, watches, nameless files and rings |
+| [hosts-differ](hosts-differ.md) | Another vDSO, comparing kernel series, clocks, and a newcomer's first steps |
+| [ordinary-programs](ordinary-programs.md) | Keyrings, NUMA policies, terminals and relinked sockets |
+| [pinned-pages](pinned-pages.md) | Copying memory ahead beside direct I/O |
+| [stall-forecast](stall-forecast.md) | A greatest stall, and how well counting forecasts a freeze |
+| [kubernetes-in-the-field](kubernetes-in-the-field.md) | Nodes that come and go, Services' fields, and shared claims |
 | [kernel-state](kernel-state.md) | Comparing a process with its standby by the kernel's own types, and what a move by CRIU changes |
 | [independent-test-of-pods](independent-test-of-pods.md) | An independent test of the fixes to pods |
 | **The store** | |
 | [drain-scheduler](drain-scheduler.md) | One mechanism for a drain's pace, which says what binds |
+| [spread-groups-and-budget](spread-groups-and-budget.md) | Keeping replicas apart through a roll, and limiting the hosts that are out |
 | [zones](zones.md) | Preferring a zone, and losing one |
 | [rolling-upgrades](rolling-upgrades.md) | One cluster version, and upgrades that roll |
 | [older-releases](older-releases.md) | Running beside only the last release, while every release's data opens |
@@ -32,7 +42,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [store-state](store-state.md) | What the store replicates |
 | [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |
 | [editions](editions.md) | Changing the rules of commands while old entries replay as they first ran |
-| [pinned-majority](pinned-majority.md) | Going on when one replica is dead and another reboots: a design, its model, and what cannot be done |
+| [pinned-majority](pinned-majority.md) | Going on when one replica is dead and another reboots: the design, its model, planted bugs, and what cannot be done |
 | [reverted-replicas](reverted-replicas.md) | Telling a reverted replica by its uptime |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
 | [rival-disks](rival-disks.md) | Why one bad disk never outranks a majority |
