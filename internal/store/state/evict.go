@@ -74,7 +74,12 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	}
 	t := d.Task(mv.Task.ID).For(mv.Cold())
 	switch e.Cause {
-	case CheckpointFailed, Obstacle, Stalled:
+	case Obstacle, Stalled:
+		if m.edition >= edition5 && !mv.Cold() && mv.MaxStall != d.StallLimit() {
+			return // The drain's limit has changed since the move began.
+		}
+		t.Checkpoints++
+	case CheckpointFailed:
 		t.Checkpoints++
 	case TargetSlow, PrepareFailed, RestoreFailed:
 		// One such failure steers the task to other hosts. More must not bar this one, and cost no freeze.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/version"
@@ -100,5 +101,20 @@ func TestATaskThatFailsToMoveColdIsSoonLeftInPeace(t *testing.T) {
 	}
 	if live, cold := tries(false, Obstacle), tries(true, RestoreFailed); live != 1 || cold != coldTries {
 		t.Errorf("it was tried %d times live, and %d cold", live, cold)
+	}
+}
+
+func TestAMoveThatFailsAnOutdatedLimitIsTriedAgain(t *testing.T) {
+	for _, cause := range []Cause{Obstacle, Stalled} {
+		w := newWorld(t, 6)
+		task := w.createOn(0, 1)
+		drain := w.drainBy(0, StartDrain{MaxStall: 100 * time.Millisecond})
+		w.as(Key{}, &Evict{Drain: drain, Task: task})
+		w.must(&UpdateDrain{ID: w.Drain(drain).ID(), MaxStall: new(time.Second)}, Committed)
+		h := w.host(0)
+		w.as(Key{}, &MoveReport{Move: w.MoveOf(task).ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.Kept, Cause: cause})
+		if got := w.Drain(drain).Task(task); w.MoveOf(task) != nil || got.Unmovable || got.Failures() > 0 {
+			t.Errorf("after %v the task is %+v", cause, got)
+		}
 	}
 }
