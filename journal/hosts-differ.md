@@ -38,9 +38,19 @@ Members were already matched by name. These were found by listing both kernels' 
 | `uclamp_req` depends on the kernel's configuration | Only a bound that was chosen counts. |
 | `snd_cwnd_clamp` has a new default | Declared. No call sets it. |
 | The counts of batched TLB flushes were renamed | Declared. They would have differed after any reclaim, on one kernel too. |
+| A ring's memory has `VM_MAYEXEC` in 6.12, and not in 7.3. Its flags became one word, and it gained two members. | Declared, for rings only. |
+| 7.3 gives a Unix stream `SOCK_CUSTOM_SOCKOPT`, and no longer marks a pair's `socket` as connected | Declared. The `sock`'s state is compared. |
 | The engine had its own list of passing flags of memory, for 6.18 and later | It now takes the tables'. On 6.12 a process that had read an unwritten huge page would have been refused. |
 
 The flags of areas, files, locks, signals and Internet sockets have kept their numbers, but for some that are refused anyway.
+
+## What only a stock host showed
+
+| Found | Fix |
+|---|---|
+| A container that Podman starts from a login has a `loginuid`, and its standby had none. **Every container that was started by hand went to CRIU.** | The standby sets its own, before it has other threads. |
+| 6.12 shows `SO_TXREHASH` as changed on every Unix socket, and 7.3 refuses the option there. **CRIU's move of nginx aborted after its freeze.** | The target passes over it on such a socket. |
+| Guests start up to a second apart in their times of day, and a standby refused the one that was 270 ms ahead | None in Perch. The rig keeps time, as NTP would. |
 
 ## Before the freeze
 
