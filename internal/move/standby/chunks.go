@@ -92,6 +92,9 @@ func (c *copier) finishAllBut(count int) (err error) {
 		oldest := c.begun[0]
 		c.begun = c.begun[1:]
 		err = <-oldest.copied
+		if err != nil { // Some kernels, such as Debian's, let only the tracer's own thread at pages that the process has closed.
+			err = c.copy(oldest)
+		}
 		if err == nil && c.then != nil {
 			err = c.then(oldest)
 		}

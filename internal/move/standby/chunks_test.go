@@ -1,0 +1,30 @@
+//go:build amd64
+
+package standby
+
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/precopy"
+)
+
+// A kernel with proc_mem.force_override=ptrace behaves so for a page that its process may not write.
+func TestAChunkThatOnlyTheTracerMayCopyIsCopied(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	tracer := unix.Gettid()
+	writer := copier{copy: func(*chunk) error {
+		if unix.Gettid() != tracer {
+			return unix.EIO
+		}
+		return nil
+	}}
+	defer writer.abandon()
+	for c := range chunksOf([]precopy.Span{{End: 8 * smallChunk}}) {
+		check(writer.begin(c))
+	}
+	check(writer.finish())
+}
