@@ -11,6 +11,7 @@ This entry has the kinds that are now carried. [pinned-pages.md](pinned-pages.md
 | A NUMA policy | MongoDB under `numactl` | Two traits, for threads and for areas. | Equality would refuse a target with fewer nodes, so a subset suffices. Only machines of one node have been run. |
 | A socket that was linked and unlinked | supervisord | Its directory is searched for its inode, and it is then treated as renamed. | CRIU takes it for deleted, and removes the new file, so its image is corrected. |
 | A terminal | Anything under `--tty` | CRIU passes the master to the mover, which gives it to the stand-in. | runc has been let go by then. Its empty connection to the console socket ended the stand-in, whose hang-up killed the restore. |
+| A Unix message with credentials or a descriptor, for a moment | rsyslog, and Node's cluster | It is not. The brake lets the task read it, and stops the task again, as it does for a watch's events. | Each program had lost a move of the census so. |
 | A user other than root | PostgreSQL and most images | A standby needs no `CAP_SYS_RESOURCE`, so that check now waits until CRIU is chosen. | |
 
 ## Wrong answers that were found on the way

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"slices"
@@ -24,26 +25,43 @@ func isWatch(name string) bool {
 }
 
 // findWatches notes those of a running tree, and whether it has an io_uring, so that the brake need not search in the freeze.
+// Its first few Unix sockets count as watches, since a message with a descriptor or credentials aborts a move as an event does.
 func (t *Tree) findWatches() error {
+	socketsLeft := 128 // since each adds to the freeze
 	return eachDescriptor(*t, func(d descriptor) error {
 		if isWatch(d.name) {
 			t.watches = append(t.watches, d)
+		}
+		if socketsLeft > 0 && d.isUnixSocket() {
+			t.watches = append(t.watches, d)
+			socketsLeft--
 		}
 		t.hasRings = t.hasRings || d.name == ringName
 		return nil
 	})
 }
 
+func (d descriptor) isUnixSocket() bool {
+	if !strings.HasPrefix(d.name, "socket:") {
+		return false
+	}
+	var protocol [32]byte
+	_, err := unix.Getxattr(d.link(), "system.sockprotoname", protocol[:])
+	return err == nil && bytes.HasPrefix(protocol[:], []byte("UNIX"))
+}
+
 // haveEvents passes over those that have been closed. It is only a hint, and the checks meet any failure.
 func haveEvents(watches []descriptor) bool {
 	return slices.ContainsFunc(watches, func(d descriptor) (unread bool) {
-		if name, _ := nameOf(d.link()); isWatch(name) {
-			_ = d.borrow(func(fd int) error {
-				events, err := poll(fd, unix.POLLIN)
-				unread = events != 0
-				return err
-			})
+		d.name, _ = nameOf(d.link())
+		if !isWatch(d.name) && !d.isUnixSocket() {
+			return false
 		}
+		_ = d.borrow(func(fd int) error {
+			events, err := poll(fd, unix.POLLIN)
+			unread = events != 0 && (isWatch(d.name) || checkNonePassed(fd) != nil || checkNoCredentials(fd) != nil)
+			return err
+		})
 		return unread
 	})
 }

@@ -158,6 +158,21 @@ static int waiting_reader(void) {
 	return write(open("/run/fresh", O_WRONLY), "!", 1) == 1 && epoll_wait(set, &event, 1, 0) == 1;
 }
 
+// As under rsyslog, a socket asks for its senders' credentials. A message waits in it for about half of the time.
+static void *write_log(void *unused) {
+	int ends[2], on = 1;
+	if (socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) || setsockopt(ends[0], SOL_SOCKET, SO_PASSCRED, &on, sizeof on)) abort();
+	for (char line;; usleep(1000))
+		if (write(ends[1], "!", 1) != 1 || (usleep(1000), read(ends[0], &line, 1) != 1)) abort();
+	return unused;
+}
+
+static int busy_log(void) {
+	if (pthread_create(&(pthread_t){0}, 0, write_log, 0)) abort();
+	await_move();
+	return 1;
+}
+
 // The area's policy and the thread's each differ from the default, and from the other.
 static int numa_policies(void) {
 	enum { BIND = 2, INTERLEAVE = 3, STATIC = 1 << 15, OF_ADDRESS = 2 };
@@ -1154,6 +1169,7 @@ int main(int count, char **words) {
 	HABIT(failed_children);
 	HABIT(continued_child);
 	HABIT(waiting_reader);
+	HABIT(busy_log);
 	HABIT(numa_policies);
 	HABIT(login_keyring);
 	HABIT(relinked_socket);
