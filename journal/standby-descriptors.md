@@ -38,6 +38,12 @@ An independent test found that the first version **lost the unread data of a FIF
 
 A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.
 
+A deleted file of a tmpfs that is mapped shared is copied ahead as a memfd is. Every semaphore of Python's is one, so Celery and `multiprocessing` need that.
+
+## The runtime's streams
+
+A descriptor counted as the runtime's if it had that name. But a daemon opens `/dev/null` or `/dev/stderr` again and puts that in its place, and its workers then share another open file than its parent has. The witness refused nginx under a shell for that. A process now keeps its inherited stream only if `kcmp` finds it the same as its ancestors'.
+
 ## inotify
 
 The kernel knows a watched file only as an inode. Its path comes from a handle, or on an overlay from a search, which is made once in the rounds. The copy gets its watches last, so it hears nothing of its own making.
@@ -75,3 +81,5 @@ A ring's counters can only be raised, by requests, at about eight million a seco
 | A connection's `fastopen_connect` | An accepted socket inherits it, as MinIO's do. Setting it before a restore's `connect` would leave a request behind that no other socket has. It shapes only a handshake. |
 | A second opening of the runtime's pipe, as for `/dev/stdout` | It is compared as the runtime's own descriptors are. |
 | `snd_una` of a connection over loopback | The other end's `rcv_nxt` is compared, and is checked against this end's `write_seq`. |
+| A listener's `write_seq` | It sends nothing, and to stop listening for a moment changes that number. |
+| A pipe's `O_LARGEFILE` | Only `F_GETFL` shows it. PHP-FPM's master puts a second opening in place of its stream, the copy keeps the runtime's, and the workers hold it under another number. |

@@ -122,12 +122,13 @@ func mappedPath(s scope) link {
 	}}
 }
 
-// sharedMemoryNamer returns what describes the file behind anonymous shared memory, a System V segment or a memfd, and gives nil
-// for any other. Which areas show the same one is among a snapshot's shares.
+// sharedMemoryNamer returns what describes the file behind anonymous shared memory, a System V segment, a memfd or a deleted file of a
+// tmpfs, and gives nil for any other. Which areas show the same one is among a snapshot's shares.
 func sharedMemoryNamer(s scope) func(w *walker, file object, path resolvedPath) []byte {
 	const isKernels = 1 << 9 // This is S_PRIVATE.
 	inode, typer := s.of("inode"), newFileTyper(s)
 	flags, size, number := inode.member("i_flags"), inode.member("i_size"), inode.member("i_ino")
+	mode, user, group := inode.member("i_mode"), inode.member("i_uid"), inode.member("i_gid")
 	return func(w *walker, file object, path resolvedPath) []byte {
 		if !path.nameless {
 			return nil
@@ -139,6 +140,8 @@ func sharedMemoryNamer(s scope) func(w *walker, file object, path resolvedPath) 
 		switch {
 		case bytes.HasPrefix(path.name, []byte("memfd:")): // A deleted file's name starts with a slash.
 			return fmt.Appendf(nil, "%s of %d bytes", path.name, w.value(at, size))
+		case bytes.HasPrefix(path.name, []byte("/")) && typer.isNameless(w, file):
+			return fmt.Appendf(nil, "%s of %d bytes, with mode %#o and owner %d:%d", path.marked(), w.value(at, size), w.value(at, mode), w.value(at, user), w.value(at, group))
 		case w.value(at, flags)&isKernels == 0:
 			return nil
 		case string(path.name) == "dev/zero":

@@ -19,6 +19,7 @@ var descriptorTable = table{
 		derived("opener", "f_cred", "A firewall asks who made a socket, and the kernel's own files ask what their opener could do.", opener),
 		followed("f_owner", "fown_struct", "It says who gets SIGIO and SIGURG."),
 		exceptBits("f_mode", always(hostFileModes), "Those bits say what this host's file system can do, or how the file came to be."),
+		derived("f_flags", "f_flags", "A pipe has O_LARGEFILE if it was opened again by name, and has no offset for that to bear on.", openFlags),
 		live("f_pos", "Reading and writing move it."),
 		ignored("f_ep", "Watches are compared from the side of their sets."),
 		ignored("f_security", "The security modules work it out from the opener's labels, and the threads' are compared."),
@@ -79,6 +80,17 @@ var ownerTable = table{
 		followed("cred", "owner's cred", "It says who may be signalled."),
 		ignored("file", aMember),
 	},
+}
+
+func openFlags(s scope) link {
+	const largeFile = 0o100000 // Package unix has libc's value, which is zero.
+	flags, typer := s.member("f_flags"), newFileTyper(s)
+	return link{number: func(w *walker, o object) uint64 {
+		if _, magic := typer.of(w, o); magic == unix.PIPEFS_MAGIC {
+			return flags.in(o.raw) &^ largeFile
+		}
+		return flags.in(o.raw)
+	}}
 }
 
 func original(scope) link {

@@ -69,7 +69,7 @@ func inherited6Rules() []rule {
 func endedRules(tcp string) []rule {
 	return []rule{
 		carried(within(tcp, "copied_seq rcv_nxt"), "Only the unread data between them still matters."),
-		ignored(within(tcp, "write_seq rx_opt.mss_clamp rx_opt.snd_wscale rx_opt.rcv_wscale rx_opt.tstamp_ok rx_opt.sack_ok"),
+		ignored(within(tcp, "rx_opt.mss_clamp rx_opt.snd_wscale rx_opt.rcv_wscale rx_opt.tstamp_ok rx_opt.sack_ok"),
 			"No more packets will pass."),
 		ignored(tcp+inetPath+"sk.__sk_common.skc_num", "It says whether the socket still holds its port. What getsockname shows is compared."),
 	}
@@ -83,7 +83,8 @@ func within(prefix, members string) string {
 var tcpTable = table{
 	name: "tcp_sock",
 	rules: []rule{
-		live("copied_seq rcv_nxt write_seq urg_data", "They move with the data."),
+		live("copied_seq rcv_nxt urg_data", "They move with the data."),
+		derived("write_seq", "write_seq", "It moves with the data. A listener sends none, and has one that is left from any earlier use.", written),
 		derived("snd_una", "snd_una", "It moves with the data. Over loopback it moves while both ends are stopped, and the other end's rcv_nxt stands for it.",
 			acknowledged),
 		live("repair", "The copy's sockets are made in repair mode, and must have left it before they run."),
@@ -135,6 +136,17 @@ func noteUse(s scope) link {
 			w.descriptor.use = mix(w.descriptor.use, at.in(o.raw))
 		}
 		return 0
+	}}
+}
+
+// written is zero for a connection that has ended too, since no more packets will pass.
+func written(s scope) link {
+	end, state := s.member("write_seq"), s.member(inetPath+"sk.__sk_common.skc_state")
+	return link{stream: liveStream, number: func(_ *walker, o object) uint64 {
+		if state.in(o.raw) == unix.BPF_TCP_LISTEN || state.in(o.raw) == unix.BPF_TCP_CLOSE {
+			return 0
+		}
+		return end.in(o.raw)
 	}}
 }
 

@@ -50,7 +50,13 @@ func (c *Container) standbySource(tree Tree) (standbySource, error) {
 	}
 	l := &leavingContainer{container: c, member: m}
 	l.holdOnce = sync.OnceValue(l.freeze)
-	isLarge := func(m *mountinfo.Info, place int) bool { return !fitsFreeze(m, place) }
+	isLarge := func(m *mountinfo.Info, place int) bool {
+		if m.Mountpoint != "/dev" || isLargeTmpfs(place) {
+			return !fitsFreeze(m, place)
+		}
+		_, err := readTmpfs(m) // It cannot be copied ahead, since it has mounts in it. A standby makes its /dev/log again anyway.
+		return err != nil
+	}
 	if l.surroundings, err = openSurroundings(m.root, m.bindPoints(), isLarge); err != nil {
 		return nil, fmt.Errorf("a standby cannot carry container %s: %w", m.ID, err)
 	}

@@ -20,6 +20,8 @@ type sentDescriptor struct {
 	isConnection    bool
 	// isRing says that its use does not call for a new copy, since ringKind follows that.
 	isRing        bool
+	isListener    bool
+	backlog       uint32
 	hasSameEvents bool
 	// isTaken says that another process of the tree makes its file.
 	isTaken bool
@@ -221,6 +223,9 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 			return err
 		}
 		d.File, d.Owner, d.SignalOwner = file, r.owner(file), s.signalOwnerOf(r)
+		if port, isPort := file.(*tcpPort); isPort {
+			sent.isListener, sent.backlog = port.Listening, uint32(port.Backlog)
+		}
 		pollable, isPollable := file.(pollableFile)
 		sent.hasSameEvents = isPollable && pollable.hasSameEvents()
 	}

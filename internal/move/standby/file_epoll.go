@@ -28,24 +28,33 @@ func (*epollSet) open(table *descriptorTable, _ *descriptor) int {
 
 func (*epollSet) fill(*Standby, *descriptor) error { return nil }
 
-// A watchCall is one of epoll_ctl, or else a wait that takes so many Events.
+// A watchCall is one of epoll_ctl, or has one of the operations below.
 type watchCall struct {
 	Operation, Set, FD int32
 	Events             uint32
 	Data               uint64
 }
 
-// takeEvents is the Operation of a wait.
-const takeEvents = 0
+const (
+	// takeEvents is a wait that takes so many Events.
+	takeEvents = 0
+	// A listener is never ready by itself, but it is while it does not listen. Events has its backlog.
+	stopListening, listenAgain = -1, -2
+)
 
 func (c *watchCall) add(s *stub) {
 	const eventSize = 12
-	if c.Operation == takeEvents {
+	switch c.Operation {
+	case takeEvents:
 		s.add(unix.SYS_EPOLL_WAIT, uint64(c.Set), s.place(make([]byte, eventSize*c.Events)), uint64(c.Events), 0)
-		return
+	case stopListening:
+		s.add(unix.SYS_SHUTDOWN, uint64(c.FD), unix.SHUT_RD)
+	case listenAgain:
+		s.add(unix.SYS_LISTEN, uint64(c.FD), uint64(c.Events))
+	default:
+		event := [3]uint32{c.Events, uint32(c.Data), uint32(c.Data >> 32)}
+		s.add(unix.SYS_EPOLL_CTL, uint64(c.Set), uint64(c.Operation), uint64(c.FD), s.place(bytesOf(&event)))
 	}
-	event := [3]uint32{c.Events, uint32(c.Data), uint32(c.Data >> 32)}
-	s.add(unix.SYS_EPOLL_CTL, uint64(c.Set), uint64(c.Operation), uint64(c.FD), s.place(bytesOf(&event)))
 }
 
 // A watchPlan works out the calls that bring the standby's watches into line.
@@ -83,6 +92,7 @@ func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
 		return nil
 	}
 	var last []kernelstate.EpollWatch
+	var stopped []watchCall
 	var takesEvents bool
 	for i, w := range wanted {
 		if !p.descriptors.hasFile(w.FD, w.Original) || i > 0 && wanted[i-1].FD == w.FD {
@@ -101,6 +111,10 @@ func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
 		case mustReport:
 			last = append(last, w)
 		case !isThere && isSpent(w):
+			if file := p.descriptors.at(w.Original); file.isListener {
+				p.call(stopListening, w)
+				stopped = append(stopped, watchCall{Operation: listenAgain, FD: int32(w.FD), Events: file.backlog})
+			}
 			w.Events |= unix.EPOLLIN | unix.EPOLLOUT
 			fallthrough
 		case !isThere:
@@ -111,6 +125,7 @@ func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
 	if takesEvents {
 		p.calls = append(p.calls, watchCall{Operation: takeEvents, Set: int32(wanted[0].Set), Events: uint32(len(wanted) + len(p.had))})
 	}
+	p.calls = append(p.calls, stopped...)
 	for _, w := range last {
 		p.call(unix.EPOLL_CTL_ADD, w)
 	}

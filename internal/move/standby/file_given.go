@@ -16,24 +16,45 @@ const streamCount = 3
 // launcher gave it, which leads to the target's logs.
 type givenStream struct{}
 
-// isGiven reports whether a descriptor is the stream that the caller has named for its number.
-func (s *Source) isGiven(r *fileRecord) bool {
-	if r.FD >= streamCount || s.options.Streams[r.FD] == "" {
+// leadsToStream reports whether a descriptor has the name that the caller has given for its number.
+func (s *Source) leadsToStream(fd int) bool {
+	if fd >= streamCount || s.options.Streams[fd] == "" {
 		return false
 	}
-	name, _ := os.Readlink(procPath(s.pid, "fd/%d", r.FD)) // If it has been closed since, it is not.
-	return name == s.options.Streams[r.FD]
+	name, _ := os.Readlink(procPath(s.pid, "fd/%d", fd)) // If it has been closed since, it does not.
+	return name == s.options.Streams[fd]
 }
 
-// givenStreams returns the descriptors of those that the task still has.
+// givenStreams returns the descriptors for which that holds.
 func (s *Source) givenStreams() (all []int) {
 	for fd := range streamCount {
-		if s.isGiven(&fileRecord{FD: uint64(fd)}) {
+		if s.leadsToStream(fd) {
 			all = append(all, fd)
 		}
 	}
 	return all
 }
+
+// keepsStream reports whether the standby should keep the stream that it has inherited. A daemon puts another open file of the
+// same name in its place, as nginx does with /dev/null and /dev/stderr, and its children then share that one.
+func (s *Source) keepsStream(fd int) bool {
+	const sameFile = 0 // This is KCMP_FILE.
+	if !s.leadsToStream(fd) {
+		return false
+	}
+	for older := s.parent; older != nil; older = older.parent {
+		if !older.leadsToStream(fd) {
+			continue
+		}
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.pid), uintptr(older.pid), sameFile, uintptr(fd), uintptr(fd), 0)
+		if errno == 0 && order != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Source) isGiven(r *fileRecord) bool { return s.keepsStream(r.fd()) }
 
 func (*givenStream) read(*Source, *fileRecord) error { return nil }
 
@@ -54,7 +75,7 @@ func (s *Source) reopenedFrom(r *fileRecord) int {
 	}
 	name := fmt.Sprintf("pipe:[%d]", r.Pipe.Number)
 	for fd, stream := range s.options.Streams {
-		if stream == name && s.isGiven(&fileRecord{FD: uint64(fd)}) {
+		if stream == name && s.leadsToStream(fd) {
 			return fd
 		}
 	}

@@ -5,23 +5,44 @@ package standby
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // A memfd that some process of the tree has mapped is a [sharedObject], so its pages are copied in the rounds. The heap of a JVM
-// with ZGC is one, as is the code that .NET compiles. Its descriptors are then opened from the object's copy.
+// with ZGC is one, as is the code that .NET compiles. Its descriptors are then opened from the object's copy. A deleted file in a tmpfs is
+// carried in the same way, as every semaphore of Python's is.
 
 // A memfdOrigin is zero for other objects.
 type memfdOrigin struct {
 	Exists bool
-	Name   string
+	// Name is the path that it had, if it is a deleted file.
+	Name      string
+	IsDeleted bool
+	Device    uint64
+	// Owner has a deleted file's mode, user and group.
+	Owner [3]uint32
+}
+
+// identifyDeleted is identifyMemfd for a file of any other file system.
+func identifyDeleted(link, name string, file *unix.Stat_t) (o memfdOrigin, _ error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(link, &system); err != nil {
+		return o, &fs.PathError{Op: "statfs", Path: link, Err: err}
+	}
+	if system.Type != unix.TMPFS_MAGIC || file.Mode&unix.S_IFMT != unix.S_IFREG || strings.HasPrefix(filepath.Base(name), "#") { // That may yet be linked.
+		return o, nil
+	}
+	return memfdOrigin{true, strings.TrimSuffix(name, deletedMark), true, file.Dev, [...]uint32{file.Mode &^ unix.S_IFMT, file.Uid, file.Gid}}, nil
 }
 
 // identifyMemfd takes a link in /proc that leads to a file of the kernel's own tmpfs, and that link's text.
-func identifyMemfd(link, name string) (o memfdOrigin, _ error) {
+func identifyMemfd(link, name string, status *unix.Stat_t) (o memfdOrigin, _ error) {
+	o.Device = status.Dev
 	o.Name, o.Exists = strings.CutPrefix(strings.TrimSuffix(name, deletedMark), memfdPrefix)
 	if !o.Exists {
 		return memfdOrigin{}, nil
@@ -48,12 +69,9 @@ func checkNoWriteSeal(name string, seals int) error {
 
 // mappedMemfd returns the object that a file is, or the zero value. It follows this round's areas of all the processes.
 func (tree *SourceTree) mappedMemfd(file *unix.Stat_t) sharedObject {
-	if file.Dev != tree.engine.sharedDevice {
-		return sharedObject{}
-	}
 	for _, s := range tree.all {
 		for _, v := range s.views {
-			if v.object.Memfd.Exists && v.object.Number == file.Ino {
+			if v.object.Memfd.Exists && v.object.Memfd.Device == file.Dev && v.object.Number == file.Ino {
 				return v.object
 			}
 		}
@@ -63,7 +81,7 @@ func (tree *SourceTree) mappedMemfd(file *unix.Stat_t) sharedObject {
 
 // makeMemfd has a standby make the copy, so that it is the task's, and returns the mover's descriptor of that.
 func makeMemfd(t *Standby, o sharedObject) (int, error) {
-	theirs, err := t.stub.call(t.founder, unix.SYS_MEMFD_CREATE, t.stub.place([]byte(o.Memfd.Name)), unix.MFD_ALLOW_SEALING)
+	theirs, err := o.Memfd.create(t)
 	if err != nil {
 		return noFile, err
 	}
@@ -77,6 +95,24 @@ func makeMemfd(t *Standby, o sharedObject) (int, error) {
 		return noFile, err
 	}
 	return own, nil
+}
+
+// create returns the standby's descriptor.
+func (o memfdOrigin) create(t *Standby) (fd uint64, _ error) {
+	if !o.IsDeleted {
+		return t.stub.call(t.founder, unix.SYS_MEMFD_CREATE, t.stub.place([]byte(o.Name)), unix.MFD_ALLOW_SEALING)
+	}
+	err := t.changeDirectoryOf(o.Name, func(dir string) (err error) {
+		if fd, err = t.stub.call(t.founder, unix.SYS_OPEN, t.stub.place([]byte(o.Name)), unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, 0); err != nil {
+			return err
+		}
+		return os.Remove(dir + "/" + filepath.Base(o.Name))
+	})
+	if err != nil {
+		return 0, err
+	}
+	link := procPath(t.pid, "fd/%d", fd)
+	return fd, errors.Join(os.Chown(link, int(o.Owner[1]), int(o.Owner[2])), os.NewSyscallError("chmod", unix.Chmod(link, o.Owner[0])))
 }
 
 // openObject gives a standby the first descriptor of a mapped memfd, under any free number.

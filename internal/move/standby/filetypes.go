@@ -18,7 +18,7 @@ type fileType struct {
 var fileTypes = []fileType{
 	{"The runtime's standard streams", (*Source).isGiven, empty[givenStream], ""},
 	{"`/dev/stdout` or `/dev/stderr`, opened again", (*Source).isReopened, empty[reopenedStream], "The task no longer has that stream."},
-	{"A memfd, or a deleted file", by(claimsNameless), empty[namelessFile], "It has over 4 MiB or is mapped, unless it is a memfd that is mapped shared and may be written. Or another file has taken its name."},
+	{"A memfd, or a deleted file", by(claimsNameless), empty[namelessFile], "It has over 4 MiB or is mapped, unless it is a memfd or in a tmpfs, is mapped shared, and may be written. Or another file has taken its name."},
 	{"A file, a directory, or `/dev/null` and its like", by(claimsPath), empty[pathFile], "It is on a file server or has a lease, or the directory has been read."},
 	{"A pipe", by(claimsPipe), empty[pipeEnd], "An end is outside the task."},
 	{"A FIFO", by(claimsNamedPipe), empty[namedPipe], "An end is outside the task."},

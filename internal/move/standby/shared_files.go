@@ -55,7 +55,7 @@ func (holderKind) sendAll(tree *SourceTree) error {
 	}
 	live := slices.DeleteFunc(slices.Clone(tree.all), func(s *Source) bool { return s.failure != nil })
 	for _, s := range live { // A given stream cannot be made, so its holder comes first.
-		tree.holders.add(s, func(f *kernelstate.File) bool { return slices.Contains(s.observation.options.Given, f.FD) })
+		tree.holders.add(s, func(f *kernelstate.File) bool { return s.observation.keeps(f.FD) })
 	}
 	for _, s := range live {
 		tree.holders.add(s, func(*kernelstate.File) bool { return true })
@@ -88,9 +88,10 @@ func (r *fileRecord) joins() []uint64 {
 	return nil
 }
 
-// isPairOf reports whether the file is an end of a socket pair that a process has made, as SO_PEERCRED tells.
-func (r *fileRecord) isPairOf(s *Source) bool {
-	return r.Magic == unix.SOCKFS_MAGIC && r.Socket.Family == unix.AF_UNIX && r.Socket.UnixPeerFile != 0 && r.Socket.UnixPeerMaker == s.relative.kin.Identity
+// isMadeBy reports whether the file is a Unix socket that a process has paired or listened on, as SO_PEERCRED tells. That process
+// may have closed it since, as HAProxy's master does.
+func (r *fileRecord) isMadeBy(s *Source) bool {
+	return claimsUnix(r) && r.Socket.UnixPeerMaker == s.relative.kin.Identity
 }
 
 // gather gives each set of joined files to the process that made them, or else to the first that has any. The processes are frozen.
@@ -98,7 +99,7 @@ func (holders fileHolders) gather(all []*Source) error {
 	makers := map[uint64]*Source{}
 	for _, s := range all {
 		for _, f := range s.observation.snapshot.Files() {
-			if f.IsTCP() || holders[f.Address] != (madeFile{s, f.FD}) || slices.Contains(s.observation.options.Given, f.FD) {
+			if f.IsTCP() || holders[f.Address] != (madeFile{s, f.FD}) || s.observation.keeps(f.FD) {
 				continue
 			}
 			r := fileRecord{FD: uint64(f.FD), Address: f.Address}
@@ -106,7 +107,7 @@ func (holders fileHolders) gather(all []*Source) error {
 				return err
 			}
 			maker := s
-			if at := slices.IndexFunc(all, r.isPairOf); at >= 0 {
+			if at := slices.IndexFunc(all, r.isMadeBy); at >= 0 {
 				maker = all[at]
 			}
 			for _, join := range r.joins() {
@@ -149,7 +150,7 @@ func (s *Source) treeHas(address uint64) bool {
 // othersFile reports whether another process makes a descriptor's file. A standby has its given streams from its parent.
 func (s *Source) othersFile(f *kernelstate.File) (made madeFile, isOthers bool) {
 	made = s.tree.holders[f.Address]
-	isGiven := slices.Contains(s.observation.options.Given, f.Original)
+	isGiven := s.observation.keeps(f.Original)
 	return made, made.maker != nil && made.maker != s && !isGiven
 }
 

@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,15 +76,17 @@ func (s *Source) identifyObject(link string, r *areaRecord) (o sharedObject, _ e
 		return o, &fs.PathError{Op: "stat", Path: link, Err: err}
 	}
 	if status.Dev != s.engine.sharedDevice {
-		return o, nil
+		if o.Memfd, err = identifyDeleted(link, name, &status); !o.Memfd.Exists {
+			return o, err
+		}
 	}
 	if status.Ino != r.File.Number { // A running process has mapped another since.
 		return o, fs.ErrNotExist
 	}
-	if _, err := fmt.Sscanf(name, "/SYSV%x (deleted)", &o.Segment.Key); err == nil {
+	if _, err := fmt.Sscanf(name, "/SYSV%x (deleted)", &o.Segment.Key); err == nil && !o.Memfd.IsDeleted {
 		o.Segment.Exists, o.Segment.User, o.Segment.Group = true, status.Uid, status.Gid
-	} else if name != "/dev/zero (deleted)" {
-		if o.Memfd, err = identifyMemfd(link, name); !o.Memfd.Exists || err != nil {
+	} else if name != "/dev/zero (deleted)" && !o.Memfd.IsDeleted {
+		if o.Memfd, err = identifyMemfd(link, name, &status); !o.Memfd.Exists || err != nil {
 			return sharedObject{}, err
 		}
 	}
@@ -184,7 +187,7 @@ func (tree *SourceTree) followObject(o sharedObject, link string) error {
 		return err
 	}
 	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Dev != tree.engine.sharedDevice || status.Ino != o.Number || uint64(status.Size) != o.Size {
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Dev != cmp.Or(o.Memfd.Device, tree.engine.sharedDevice) || status.Ino != o.Number || uint64(status.Size) != o.Size {
 		return errors.Join(err, file.Close())
 	}
 	pages, err := precopy.FollowShared(file, o.Size)

@@ -29,7 +29,9 @@ type observation struct {
 	snapshot kernelstate.Snapshot
 	earlier  *kernelstate.Snapshot
 	options  kernelstate.Options
-	err      error
+	// kept are those of its given streams that the standby keeps.
+	kept []int
+	err  error
 }
 
 // An observer decides which rounds have observations, since the processes of a tree need theirs in the same rounds.
@@ -59,6 +61,7 @@ func (k *observerKind) send(s *Source) error {
 		return nil
 	}
 	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams(), Contained: s.options.Contained}}
+	o.kept = slices.DeleteFunc(slices.Clone(o.options.Given), func(fd int) bool { return !s.keepsStream(fd) })
 	o.options.NotesShares = s.frozen && len(s.tree.stopped) > 1
 	if k.last != nil {
 		o.earlier, k.last.earlier = &k.last.snapshot, nil
@@ -100,6 +103,8 @@ func (o *observation) take(reader *kernelstate.Reader, pid int, frozen bool) err
 	}
 	return refuseDifferences(lasting)
 }
+
+func (o *observation) keeps(fd int) bool { return slices.Contains(o.kept, fd) }
 
 // await returns the snapshot, or the refusal for its obstacles.
 func (o *observation) await() (*kernelstate.Snapshot, error) {

@@ -322,6 +322,20 @@ static void own_connections(void) {
 	}
 }
 
+// Erlang leaves its listeners so while it accepts.
+static void spent_watch_on_a_listener(void) {
+	struct sockaddr_in6 at = address("::1", 8000);
+	int server = socket(AF_INET6, SOCK_STREAM, 0), set = epoll_create1(0), caller;
+	struct epoll_event once = {EPOLLIN | EPOLLONESHOT}, got;
+	CHECK(!setsockopt(server, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int)) && !bind(server, (void *)&at, sizeof at) && !listen(server, 9));
+	CHECK(!epoll_ctl(set, EPOLL_CTL_ADD, server, &once));
+	for (int is_first = 1;; is_first = 0) {
+		CHECK(!connect(caller = socket(AF_INET6, SOCK_STREAM, 0), (void *)&at, sizeof at) && ppoll(&(struct pollfd){server, POLLIN}, 1, &long_wait, 0) == 1);
+		CHECK(epoll_wait(set, &got, 1, 0) == is_first && accept(server, 0, 0) >= 0);
+		await_question();
+	}
+}
+
 static void full_own_connection(void) {
 	int ends[2];
 	long sent = 0;
@@ -437,6 +451,49 @@ static void reopened_streams(void) {
 	FOR_EACH_QUESTION CHECK(!fstat(1, &one) && !fstat(output, &other) && one.st_ino == other.st_ino && !fstat(errors, &other) && one.st_ino != other.st_ino);
 }
 
+// As nginx does, a child puts other openings in place of its streams, and then starts a worker.
+static void daemons_streams(void) {
+	int ready[2];
+	CHECK(!pipe(ready));
+	if (!fork()) {
+		CHECK(dup2(open("/dev/stderr", O_WRONLY | O_APPEND), 2) == 2);
+		if (fork()) put(ready[1], "ready");
+		for (;;) pause();
+	}
+	CHECK(gives(ready[0], "ready"));
+	FOR_EACH_QUESTION CHECK(!(fcntl(2, F_GETFL) & O_APPEND));
+}
+
+// As HAProxy's master does, it leaves a child with its listener and with a pair's only end. As PHP-FPM's does, it leaves that child
+// its second opening of a stream, and not the stream.
+static void masters_files(void) {
+	int server = listening(SOCK_STREAM, "@server"), log = open("/dev/stderr", O_WRONLY), pair[2], ready[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair) && !close(pair[0]) && dup2(log, 2) == 2 && !pipe(ready));
+	if (!fork()) for (close(2), put(ready[1], "ready");;) pause();
+	CHECK(gives(ready[0], "ready") && !close(server) && !close(pair[1]));
+	FOR_EACH_QUESTION if (count == 3) {
+		struct ucred peer;
+		int caller = connected(bound(SOCK_STREAM, 0), "@server");
+		CHECK(!getsockopt(caller, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) && peer.pid == getpid());
+	}
+}
+
+// Python removes each semaphore's name at once.
+static void removed_semaphores(void) {
+	char name[32];
+	sem_t *both[2];
+	for (int i = 0; i < 2; i++) {
+		sprintf(name, "/perch-test-%ld", nanoseconds(CLOCK_REALTIME));
+		CHECK((both[i] = sem_open(name, O_CREAT | O_EXCL, 0640, 0)) != SEM_FAILED && !sem_unlink(name));
+	}
+	if (!fork()) for (;; sem_post(both[1])) while (sem_wait(both[0])) {}
+	for (;;) {
+		CHECK(!sem_post(both[1]));
+		await_question();
+		CHECK(!sem_trywait(both[1]) && sem_trywait(both[1]) && !sem_post(both[0]) && !sem_timedwait(both[1], &(struct timespec){time(0) + 20}));
+	}
+}
+
 static void nameless_files(void) {
 	struct stat status;
 	char path[32], got[4];
@@ -543,5 +600,9 @@ int main(int argc, char **argv) {
 	KIND(file_ring);
 	KIND(taken_overruns);
 	KIND(fifo_between_readers);
+	KIND(daemons_streams);
+	KIND(removed_semaphores);
+	KIND(spent_watch_on_a_listener);
+	KIND(masters_files);
 	abort();
 }
