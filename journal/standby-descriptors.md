@@ -83,3 +83,11 @@ A ring's counters can only be raised, by requests, at about eight million a seco
 | `snd_una` of a connection over loopback | The other end's `rcv_nxt` is compared, and is checked against this end's `write_seq`. |
 | A listener's `write_seq` | It sends nothing, and to stop listening for a moment changes that number. |
 | A pipe's `O_LARGEFILE` | Only `F_GETFL` shows it. PHP-FPM's master puts a second opening in place of its stream, the copy keeps the runtime's, and the workers hold it under another number. |
+
+## Not done
+
+- A Unix connection that one process of a tree has made to another's listener. One standby makes both ends, so `SO_PEERCRED` is wrong at one, and the witness refuses. Each would have to make its own end, in two more steps of the freeze.
+- A connection or a descriptor that waits in a Unix socket, and a blocking TCP `connect` that has just succeeded. Each lasts a moment, and the next attempt usually passes.
+- A named semaphore that still has its name, multicast groups, and a directory that has been read.
+- Most of these exceptions are found only in the freeze, so a task that always has one is frozen twice in vain before CRIU takes it.
+- The random test has Unix and UDP sockets, memfds and a POSIX timer. It lacks FIFOs, inotify, loops, netlink, pidfds and rings.
