@@ -107,6 +107,7 @@ The first two together took the median from 50 and 52 ms to 39 and 37. All are `
 
 ## Not done
 
-- A connection whose both ends closed at once (`CLOSING`), one that failed with another error than a reset, one in Fast Open's `SYN_RECV`, and one with urgent data are refused in the freeze. So is a blocking `connect` that has just succeeded, since the copy's repeated call would give `EISCONN`.
+- A connection whose both ends closed at once (`CLOSING`), one that failed with another error than a reset, one in Fast Open's `SYN_RECV`, and one with urgent data are refused in the freeze.
+- A blocking `connect` whose handshake has ended in the freeze is given its result, since a repeat would fail with `EISCONN`. At first every blocking socket in `SS_CONNECTING` was refused, but a client that connects with a timeout leaves that state for good. If a signal's handler has interrupted such a call and still runs, the repeat does fail, as by reading it does under CRIU.
 - A one-shot watch that has fired is refused if its file is now ready for nothing. A TCP listener, as RabbitMQ has, stops listening for a moment to be ready.
 - Options outside `file_tcp_options.go` are refused by the witness. `criu/options.go` has a longer list, by `getsockopt`, and the two are not yet one.

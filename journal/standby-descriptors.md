@@ -87,7 +87,7 @@ A ring's counters can only be raised, by requests, at about eight million a seco
 ## Not done
 
 - A Unix connection that one process of a tree has made to another's listener. One standby makes both ends, so `SO_PEERCRED` is wrong at one, and the witness refuses. Each would have to make its own end, in two more steps of the freeze.
-- A connection or a descriptor that waits in a Unix socket, and a blocking TCP `connect` that has just succeeded. Each lasts a moment, and the next attempt usually passes.
+- A connection or a descriptor that waits in a Unix socket. Each lasts a moment, and the next attempt usually passes.
 - A named semaphore that still has its name, multicast groups, and a directory that has been read.
 - Most of these exceptions are found only in the freeze, so a task that always has one is frozen twice in vain before CRIU takes it.
 - The random test has Unix and UDP sockets, memfds and a POSIX timer. It lacks FIFOs, inotify, loops, netlink, pidfds and rings.

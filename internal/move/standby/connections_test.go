@@ -509,3 +509,51 @@ func TestAWatchReportsJustWhatItWouldHave(t *testing.T) {
 		})
 	}
 }
+
+// A program that connects without waiting, and then makes the socket block, leaves the kernel's note of that call for good.
+func TestAConnectThatHasSucceededIsCarried(t *testing.T) {
+	program := compile(t, "puppet")
+	for _, blocks := range []bool{true, false} {
+		t.Run(fmt.Sprint("blocks=", blocks), func(t *testing.T) {
+			p := startPuppet(t, program)
+			var server int
+			check(p.network.clients.inside(func() error {
+				server = must(unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+				return errors.Join(unix.Bind(server, &unix.SockaddrInet6{Port: 80}), unix.Listen(server, 1))
+			}))
+			defer closeDescriptor(server)
+			c := &conversation{puppet: p, fd: p.call(unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM)}
+			to := unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: 80 << 8, Addr: client6.As16()}
+			p.with(c.fd, func(own int) { check(unix.SetNonblock(own, !blocks)) })
+			connect := fmt.Sprintln(unix.SYS_CONNECT, c.fd, p.place(bytesOf(&to)), unix.SizeofSockaddrInet6)
+			if blocks {
+				p.beforeFreeze = func() { c.beginHeldConnect(connect) }
+				p.whileStopped = func() {
+					p.network.connect(p.host)
+					c.awaitState(unix.BPF_TCP_ESTABLISHED)
+				}
+			} else {
+				p.exchange(p.clients[0], connect)
+				c.awaitState(unix.BPF_TCP_ESTABLISHED)
+				p.with(c.fd, func(own int) { check(unix.SetNonblock(own, false)) })
+				p.beforeFreeze = func() { p.call(unix.SYS_WRITE, c.fd, p.place([]byte("x")), 1) } // So the freeze reads it.
+			}
+			p.mustMove()
+			if blocks {
+				if got := p.exchange(p.clients[0], ""); got != "0" {
+					t.Fatalf("the call gave %s", got)
+				}
+			}
+			p.call(unix.SYS_WRITE, c.fd, p.place([]byte("x")), 1)
+		})
+	}
+}
+
+// beginHeldConnect gives the puppet its call, and keeps the handshake from leaving it.
+func (c *conversation) beginHeldConnect(line string) {
+	c.network.mu.Lock()
+	c.network.heard = nil
+	c.network.mu.Unlock()
+	must(c.clients[0].WriteString(line))
+	c.awaitState(unix.BPF_TCP_SYN_SENT)
+}

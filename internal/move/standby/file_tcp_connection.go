@@ -4,10 +4,14 @@ package standby
 
 import (
 	"errors"
+	"math"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/peek"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -114,14 +118,38 @@ func (c *connection) readState(s *Source, r *fileRecord) (err error) {
 
 // checkConnection refuses what neither tcprepair nor the witness would notice.
 func checkConnection(r *fileRecord) error {
-	const connecting = 2 // This is SS_CONNECTING.
 	socket, c := &r.Socket, &r.Socket.Connection
-	switch {
-	case c.Urgent != 0 || c.Acked != c.Written && int32(c.UrgentEnd-c.Acked) > 0 && socket.State != unix.BPF_TCP_SYN_SENT:
+	if c.Urgent != 0 || c.Acked != c.Written && int32(c.UrgentEnd-c.Acked) > 0 && socket.State != unix.BPF_TCP_SYN_SENT {
 		return refuse("descriptor %d is a connection with urgent data", r.FD)
-	case socket.Use == connecting && socket.State != unix.BPF_TCP_SYN_SENT && r.Flags&unix.O_NONBLOCK == 0:
-		return refuse("descriptor %d has just connected, and its copy would fail the call that waits for that", r.FD)
 	}
+	return nil
+}
+
+// finishConnect ends the call of a stopped thread whose handshake has ended since. The copy's socket would answer a repeat
+// with EISCONN.
+func (s *Source) finishConnect(regs *unix.PtraceRegs) error {
+	const connecting = 2 // This is SS_CONNECTING.
+	isInterrupted := regs.Orig_rax == unix.SYS_CONNECT && regs.Rax == restartAsHandlerSays
+	mayRepeat := regs.Rax == unix.SYS_CONNECT // An earlier stop may have left it just before its call.
+	if !isInterrupted && !mayRepeat {
+		return nil
+	}
+	files := s.observation.snapshot.Files()
+	at := slices.IndexFunc(files, func(f kernelstate.File) bool { return f.FD == int(int32(regs.Rdi)) })
+	if at < 0 {
+		return nil
+	}
+	r := &fileRecord{FD: uint64(files[at].FD), Address: files[at].Address}
+	if err := peek.Call(s.engine.oneFile, r); err != nil {
+		return err
+	}
+	switch state := r.Socket.State; {
+	case !isTCP(r) || r.Socket.Use != connecting || state == unix.BPF_TCP_SYN_SENT:
+		return nil
+	case !isInterrupted || state != unix.BPF_TCP_ESTABLISHED:
+		return refuse("descriptor %d has just connected or failed to, and its copy would not tell the call that waits for that", r.FD)
+	}
+	regs.Orig_rax, regs.Rax = math.MaxUint64, 0
 	return nil
 }
 

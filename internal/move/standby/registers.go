@@ -153,6 +153,9 @@ func (c *contextReader) addStopped(th *sourceThread, r *contextRecord) error {
 	if general.Registers.Cs != longMode {
 		return refuse("a thread runs 32-bit code")
 	}
+	if err := c.source.finishConnect(&general.Registers); err != nil {
+		return err
+	}
 	end, err := engine.describeWait(&general.Registers, &r.Restart, c.offsets)
 	if err != nil {
 		return err
