@@ -65,6 +65,9 @@ const stopPatience = 250 * time.Millisecond
 
 // stop stops all of a process's threads, and counts them. Any others are ending. The first goes first, since an exec of its own could bring others unseen.
 func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
+	if err := AwaitPrint(pid); err != nil {
+		return 0, err
+	}
 	deadline := time.Now().Add(stopPatience)
 	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
 		return 0, err
