@@ -16,7 +16,7 @@ bugs:
   - name: move-cuts-a-blocked-write-short
     kind: lost data
     text: >-
-      A live move, like any stop, ends a blocked `write` or `send` that is partly done, and a `recv` with `MSG_WAITALL`, with a short count. A program that ignores the count loses the rest, as Python's `print` does under `PYTHONUNBUFFERED`. Buffer its output, or move it cold.
+      A live move, like any stop, ends a blocked `write` or `send` that is partly done, and a `recv` with `MSG_WAITALL`, with a short count. A program that ignores the count loses the rest, as Python's `print` does under `PYTHONUNBUFFERED`. Such a Python is not stopped while it waits in a long print, but [one that has just begun](journal/bugs/stop-cuts-a-print-short.md) is still cut short. Buffer its output, or move it cold.
     scripts: [move-cuts-a-blocked-write-short]
   - name: one-reverted-replica-loses-commits
     kind: lost data
