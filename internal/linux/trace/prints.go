@@ -41,7 +41,9 @@ func isUnbufferedPython(pid int) bool {
 	}
 	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
 	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	isFlag := func(word string) bool { return strings.HasPrefix(word, "-") && !strings.HasPrefix(word, "--") && strings.Contains(word, "u") }
+	isFlag := func(word string) bool {
+		return strings.HasPrefix(word, "-") && !strings.HasPrefix(word, "--") && strings.Contains(word, "u")
+	}
 	return bytes.Contains(environment, []byte("PYTHONUNBUFFERED=")) || slices.ContainsFunc(strings.Split(string(command), "\x00"), isFlag)
 }
 
