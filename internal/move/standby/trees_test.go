@@ -127,3 +127,13 @@ func TestForkedMemoryStaysShared(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkTreeFreeze is BenchmarkFreeze for a process with idle forks.
+func BenchmarkTreeFreeze(b *testing.B) {
+	for _, workers := range []string{"0", "1", "8", "32"} {
+		b.Run(workers, func(b *testing.B) {
+			k := start(b, compileTrees(b), "workers", workers)
+			measureFreeze(b, k, k.expectKept)
+		})
+	}
+}

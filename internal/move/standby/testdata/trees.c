@@ -377,6 +377,12 @@ static void successors(void) {
 	} while (next_question());
 }
 
+static void workers(int count) {
+	while (count--)
+		if (!member()) stay_in_place();
+	stay_in_place();
+}
+
 static int stay_idle(void *unused) { for (;;) pause(); }
 
 static void clone_with(int flags) {
@@ -429,6 +435,7 @@ int main(int argc, char **argv) {
 	KIND(entrypoint);
 	KIND(server);
 	KIND(zero_device);
+	if (!strcmp(argv[1], "workers")) workers(atoi(argv[2]));
 	KIND(successors);
 	KIND(shared_memory);
 	KIND(segments);
