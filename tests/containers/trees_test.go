@@ -37,7 +37,7 @@ var treeServices = []treeService{
 		exec /usr/sbin/nginx -e stderr -c /tmp/conf`, nil, echoByHTTP},
 	{"gunicorn-4-workers", `cd /tmp; echo 'def app(e, start): start("200 OK", [("Content-Length", str(len(e["QUERY_STRING"])))]); return [e["QUERY_STRING"].encode()]' >web.py
 		exec /usr/bin/gunicorn -b [::]:6379 -w 4 --threads 2 --keep-alive 600 -u nobody -g nogroup web:app`, nil, echoByHTTP},
-	{"postgres", `mkdir /tmp/db; chown postgres /tmp/db; cd /tmp/db; as="/usr/bin/setpriv --reuid postgres --regid postgres --init-groups $(echo /usr/lib/postgresql/*/bin)"
+	{"postgres", `chmod 1777 /tmp; mkdir /tmp/db; chown postgres /tmp/db; cd /tmp/db; as="/usr/bin/setpriv --reuid postgres --regid postgres --init-groups $(echo /usr/lib/postgresql/*/bin)"
 		$as/initdb --no-sync -A trust .; echo 'host all all all trust' >>pg_hba.conf; exec $as/postgres -D . -h :: -p 6379 -k /tmp`, greetPostgres, echoByPostgres},
 }
 
