@@ -34,6 +34,7 @@ var services = []service{
 	{"redis-1000-connections", 1000, redis},
 	{"redis-10000-connections", 10000, redis},
 	{"jvm-200-threads", 10, jvm},
+	{"jvm-1000-threads", 10, func(s *site) (words, binds []string) { return jvmWithThreads(s, 1000) }},
 }
 
 func redis(*site) (words, binds []string) {
@@ -42,11 +43,13 @@ func redis(*site) (words, binds []string) {
 	}, nil
 }
 
-func jvm(s *site) (words, binds []string) {
+func jvm(s *site) (words, binds []string) { return jvmWithThreads(s, 200) }
+
+func jvmWithThreads(s *site, threads int) (words, binds []string) {
 	classes := filepath.Join(s.dir, "classes")
 	must(exec.Command("javac", "-d", classes, "testdata/Counter.java").Output())
 	java := must(filepath.EvalSymlinks(must(exec.LookPath("java"))))
-	return []string{java, "-Xmx64m", "-XX:-UsePerfData", "-cp", classes, "Counter", fmt.Sprint(servicePort), "200"},
+	return []string{java, "-Xmx64m", "-XX:-UsePerfData", "-cp", classes, "Counter", fmt.Sprint(servicePort), fmt.Sprint(threads)},
 		append(must(filepath.Glob("/etc/java*")), classes, "/usr", "/lib", "/lib64")
 }
 

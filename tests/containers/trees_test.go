@@ -22,6 +22,7 @@ import (
 )
 
 // A treeService is a real server of several processes. It comes from the image of tests/census, which must have its row.
+// All but PostgreSQL run as root, so that CRIU can move them on a host without CAP_SYS_RESOURCE.
 type treeService struct {
 	name, script string
 	// greet begins a connection, unless it is nil. echo has the server answer with a number, and returns what that says.
@@ -31,12 +32,12 @@ type treeService struct {
 
 var treeServices = []treeService{
 	{"sh-redis", `redis-server --port 6379 --save '' --protected-mode no; echo ended`, nil, echoByRedis},
-	{"nginx-8-workers", `cd /tmp; echo 'user nobody nogroup; worker_processes 8; daemon off; pid /tmp/pid; error_log stderr; events {} http {
+	{"nginx-8-workers", `cd /tmp; echo 'user root; worker_processes 8; daemon off; pid /tmp/pid; error_log stderr; events {} http {
 		access_log off; keepalive_requests 100000000; client_body_temp_path /tmp/a; proxy_temp_path /tmp/b; fastcgi_temp_path /tmp/c;
 		uwsgi_temp_path /tmp/d; scgi_temp_path /tmp/e; server { listen [::]:6379; return 200 $args; } }' >conf
 		exec /usr/sbin/nginx -e stderr -c /tmp/conf`, nil, echoByHTTP},
 	{"gunicorn-4-workers", `cd /tmp; echo 'def app(e, start): start("200 OK", [("Content-Length", str(len(e["QUERY_STRING"])))]); return [e["QUERY_STRING"].encode()]' >web.py
-		exec /usr/bin/gunicorn -b [::]:6379 -w 4 --threads 2 --keep-alive 600 -u nobody -g nogroup web:app`, nil, echoByHTTP},
+		exec /usr/bin/gunicorn -b [::]:6379 -w 4 --threads 2 --keep-alive 600 web:app`, nil, echoByHTTP},
 	{"postgres", `chmod 1777 /tmp; mkdir /tmp/db; chown postgres /tmp/db; cd /tmp/db; as="/usr/bin/setpriv --reuid postgres --regid postgres --init-groups $(echo /usr/lib/postgresql/*/bin)"
 		$as/initdb --no-sync -A trust .; echo 'host all all all trust' >>pg_hba.conf; exec $as/postgres -D . -h :: -p 6379 -k /tmp`, greetPostgres, echoByPostgres},
 }
