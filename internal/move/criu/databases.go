@@ -53,10 +53,14 @@ func (s *databaseSurvey) update(tree Tree, stopped bool) error {
 	if s.found = (databases{}); s.processes == nil {
 		s.processes = map[int]*sqlite.Survey{}
 	}
+	lists, err := listAllSuspects(tree)
+	if err != nil {
+		return err
+	}
 	return tree.eachProcess(func(pid int, state status) error {
-		suspects, files, err := listSuspects(process{pid: pid, status: state})
-		if err != nil || len(suspects) == 0 {
-			return err
+		suspects, files := lists[pid].suspects, lists[pid].files
+		if len(suspects) == 0 {
+			return nil
 		}
 		survey := cmp.Or(s.processes[pid], new(sqlite.Survey))
 		if s.processes[pid] = survey; !stopped {

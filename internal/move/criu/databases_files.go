@@ -1,13 +1,16 @@
 package criu
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/move/part/sqlite"
@@ -42,6 +45,31 @@ type suspect struct {
 
 // needsConnection reports whether a move would be unsafe if none were found for it.
 func (s suspect) needsConnection() bool { return s.evident && s.changeable }
+
+// A suspectList is what listSuspects returns.
+type suspectList struct {
+	suspects []suspect
+	files    map[int]sqlite.File
+}
+
+// listAllSuspects returns each process's, by its id. It looks at them side by side, since each takes up to a millisecond.
+func listAllSuspects(tree Tree) (map[int]suspectList, error) {
+	all := map[int]suspectList{}
+	var mu sync.Mutex
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	unlisted := tree.eachProcess(func(pid int, state status) error {
+		jobs.Go(func() error {
+			suspects, files, err := listSuspects(process{pid: pid, status: state})
+			mu.Lock()
+			defer mu.Unlock()
+			all[pid] = suspectList{suspects, files}
+			return err
+		})
+		return nil
+	})
+	return all, cmp.Or(jobs.Wait(), unlisted)
+}
 
 // listSuspects returns a process's, and the same as package sqlite takes them.
 func listSuspects(p process) (all []suspect, files map[int]sqlite.File, err error) {

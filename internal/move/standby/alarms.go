@@ -32,8 +32,8 @@ type alarm struct {
 type alarmKind struct{}
 
 func (alarmKind) send(s *Source) error {
-	if !s.frozen {
-		return nil
+	if !s.frozen { // Gob takes long over a type that is new to it.
+		return s.put([]alarm(nil))
 	}
 	all, err := readRealAlarm(s)
 	if err != nil {
@@ -84,9 +84,6 @@ func readRealAlarm(s *Source) ([]alarm, error) {
 }
 
 func (alarmKind) receive(t *Standby) error {
-	if !t.frozen {
-		return nil
-	}
 	var all []alarm
 	if err := t.get(&all); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -227,7 +228,7 @@ func (l *lineage) walk(stops bool) (all []*relative, isSettled bool, _ error) {
 }
 
 // mostAtOnce is how many of a source's processes are worked on together.
-const mostAtOnce = 4
+var mostAtOnce = min(max(runtime.NumCPU(), 4), 8)
 
 // atOnce returns the first error.
 func atOnce[T any](all []T, f func(*T) error) error {

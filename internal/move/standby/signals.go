@@ -51,10 +51,10 @@ type signalQueue struct {
 }
 
 func (signalKind) send(s *Source) error {
-	if !s.frozen {
-		return nil
-	}
 	var queues []signalQueue
+	if !s.frozen { // Gob takes long over a type that is new to it.
+		return s.put(queues)
+	}
 	read := func(tid, ownID int, pending uint64) error {
 		if pending == 0 {
 			return nil
@@ -88,9 +88,6 @@ func (signalKind) send(s *Source) error {
 
 // receive has each thread queue its own, since no other may say that a signal came from the kernel.
 func (signalKind) receive(t *Standby) error {
-	if !t.frozen {
-		return nil
-	}
 	var queues []signalQueue
 	if err := t.get(&queues); err != nil {
 		return err

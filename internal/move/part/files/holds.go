@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
@@ -33,7 +36,7 @@ type hold struct {
 //
 // The list is exact only if the process has stopped. It can miss a mapping that mremap moves, or that mprotect divides.
 func holdsOf(process string, skipPrivate bool) []hold {
-	return holdsAmong(descriptorsOf(process).each, process, skipPrivate)
+	return holdsAmong(descriptorsOf(process).each, process, skipPrivate, new(privateHolds))
 }
 
 // descriptorsOf returns the first thread's list, since a dump may cover the process's own.
@@ -61,7 +64,13 @@ func eachButSockets(pid int, visit func(link spot) error) error {
 	return nil
 }
 
-func holdsAmong(eachDescriptor func(func(link spot) error) error, process string, skipPrivate bool) (all []hold) {
+// privateHolds has the hold of each privateMapping. The processes of a tree mostly map the same libraries.
+type privateHolds struct{ sync.Map }
+
+// A privateMapping is a file as the list of a process's mappings shows it, in one mount namespace.
+type privateMapping struct{ mounts, device, number, path string }
+
+func holdsAmong(eachDescriptor func(func(link spot) error) error, process string, skipPrivate bool, known *privateHolds) (all []hold) {
 	add := func(link spot) error {
 		path, err := link.readlink()
 		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
@@ -85,6 +94,10 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 		shared         bool
 	}
 	seen := map[mappedFile]bool{}
+	var mounts string
+	if !skipPrivate {
+		mounts, _ = os.Readlink(process + "/ns/mnt") // or it has ended
+	}
 	for line := range strings.Lines(string(maps)) {
 		f := strings.SplitN(line, " ", 6) // the range, rights, offset, device, inode and path
 		if len(f) < 6 || f[4] == "0" {
@@ -92,6 +105,11 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 		}
 		file := mappedFile{f[3], f[4], f[1][3] == 's'}
 		if seen[file] || skipPrivate && !file.shared {
+			continue
+		}
+		key := privateMapping{mounts, file.device, file.number, f[5]}
+		if h, isKnown := known.Load(key); isKnown && !file.shared {
+			all, seen[file] = append(all, h.(hold)), true
 			continue
 		}
 		start, end, _ := strings.Cut(f[0], "-")
@@ -106,6 +124,8 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 		if file.shared {
 			h.sharedAt, _ = strconv.ParseUint(start, 16, 64)
 			h.writes = h.writes || f[1][1] == 'w'
+		} else if mounts != "" {
+			known.Store(key, *h)
 		}
 		seen[file] = h.writes || !file.shared // a file may be mapped both for reading and for writing
 	}
@@ -116,18 +136,35 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 //
 // A mapping's link in /proc keeps the mode of whichever mapping was first looked up at its addresses. So the kernel is
 // asked whether a shared one that seems read-only could write after an mprotect.
-func holdsOfAll(pids []int) (all []hold) {
-	for _, pid := range pids {
-		writable := sync.OnceValues(func() (map[uint64]bool, error) { return inodes.WritableMappings(pid) })
-		descriptors := func(visit func(spot) error) error { return eachButSockets(pid, visit) }
-		for _, h := range holdsAmong(descriptors, fmt.Sprint("/proc/", pid), false) {
-			if h.sharedAt != 0 && !h.writes {
-				starts, err := writable()
-				h.writes, h.unsure = starts[h.sharedAt], err != nil
-			}
-			h.pid = pid
-			all = append(all, h)
+func holdsOfAll(pids []int) []hold {
+	var known privateHolds
+	if len(pids) == 1 {
+		return holdsOfOwn(pids[0], &known)
+	}
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	each := make([][]hold, len(pids))
+	for i, pid := range pids {
+		jobs.Go(func() error {
+			each[i] = holdsOfOwn(pid, &known)
+			return nil
+		})
+	}
+	_ = jobs.Wait() // No job fails.
+	return slices.Concat(each...)
+}
+
+func holdsOfOwn(pid int, known *privateHolds) []hold {
+	writable := sync.OnceValues(func() (map[uint64]bool, error) { return inodes.WritableMappings(pid) })
+	descriptors := func(visit func(spot) error) error { return eachButSockets(pid, visit) }
+	all := holdsAmong(descriptors, fmt.Sprint("/proc/", pid), false, known)
+	for i := range all {
+		h := &all[i]
+		if h.sharedAt != 0 && !h.writes {
+			starts, err := writable()
+			h.writes, h.unsure = starts[h.sharedAt], err != nil
 		}
+		h.pid = pid
 	}
 	return all
 }

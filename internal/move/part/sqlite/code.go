@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -51,9 +52,20 @@ func (c Code) Exists() bool { return c.spans != nil }
 
 // FindCode reads each file that a process runs, unless it has done so before.
 func FindCode(pid int) (Code, error) {
-	areas, err := areasOf(pid)
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 	if err != nil {
 		return Code{}, err
+	}
+	var areas []*procfs.ProcMap
+	for line := range strings.Lines(string(maps)) { // A freeze asks this of every process, so only the areas of code are parsed.
+		if _, rights, _ := strings.Cut(line, " "); len(rights) < 4 || rights[2:4] != "xp" {
+			continue
+		}
+		a, skipped := &procfs.ProcMap{Perms: &procfs.ProcMapPermissions{Execute: true, Private: true}}, new(string)
+		if _, err := fmt.Sscanf(line, "%x-%x %s %s %s %d", &a.StartAddr, &a.EndAddr, skipped, skipped, skipped, &a.Inode); err != nil {
+			return Code{}, err
+		}
+		areas = append(areas, a)
 	}
 	return codeAmong(pid, areas)
 }
