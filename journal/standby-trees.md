@@ -35,6 +35,28 @@ Any other child is cloned with `CLONE_VM`, which costs nothing however large its
 
 **The witness** compares each process as before, now with its children and zombies. Each snapshot also lists the objects that it has met, and both ends work out from those lists which processes share what.
 
+## Figures
+
+A client's longest wait in ms, under containerd through the real agents: `go test ./tests/containers -run '^$' -bench TreeStall -benchtime 9x`, and with `PERCH_ENGINE=criu` five moves. The client has an open loop of 1,000 requests a second, and checks every answer. Each benchmark had four virtual cores of an AMD EPYC for both hosts and the client, and seven ran at once. Under 0.3% of the time was stolen. Each cell has the medians of three runs, and then the worst move of all.
+
+| Server | Processes | CRIU | Standby, at first | Standby |
+|---|---|---|---|---|
+| redis under `sh -c` | 2 | 109, 110, 121 (137) | 21, 24, 24 (27) | 21, 22, 23 (33) |
+| nginx | 9 | 242, 251, 251 (282) | 37, 41, 43 (51) | 39, 40, 41 (96) |
+| gunicorn | 5 | 234, 254, 269 (340) | 48, 89, 158 (248) | 70, 83, 107 (134) |
+| PostgreSQL | 16 | Refused, since it is not root's | 92, 99, 108 (152) | 80, 83, 98 (135) |
+| PostgreSQL, on eight cores | 16 | | 70, 71, 74 (100) | 49, 51, 60 (68) |
+| JVM, 200 threads (`BenchmarkStall`) | 1 | | 31, 31, 37 (42) | 33, 33, 36 (43) |
+| JVM, 1,000 threads | 1 | | 82, 86, 87 (111) | 80, 83, 83 (118) |
+
+The last two columns ran in turn. Between them lie four changes that were not timed apart: the files' last round and the search for SQLite take processes side by side and look at a library once; up to eight processes are worked on at once, and not four; and two of gob's types are sent ahead. Only PostgreSQL gains beyond the noise. Before them, those two searches took 26% and 12% of its source's processor time in the freeze.
+
+**The JVMs miss their targets of 20 and 50 ms here,** and nothing was gained for them. The 18 to 21 ms in [standby.md](standby.md) are from another processor, so this run does not show whether they have become slower.
+
+gunicorn's freeze varies widely. Its last rounds had 2 to 8 MiB, which is probably why; that was not traced further.
+
+An idle process costs about 1 ms of processor time for both ends (`BenchmarkTreeFreeze`), a third of it the witness's. Left to try: hash shared memory beside the first stage, or track it; give the files' round the engine's list of areas; and spare a fork's unchanged areas their snapshot.
+
 ## Wrong guesses, and what tests found
 
 - The first process that has an end of a socket pair is not always its maker, and `SO_PEERCRED` tells. The witness refused that.
