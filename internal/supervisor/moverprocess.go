@@ -54,7 +54,8 @@ type moverSpec struct {
 	Supervised bool `json:"supervised,omitempty"`
 }
 
-// runMover is the process that checks or moves tasks, one after another, until its line is closed.
+// runMover is the process that checks or moves tasks, one after another, until its line is closed. Its first
+// message is the kind of those tasks.
 func runMover() error {
 	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
@@ -69,6 +70,10 @@ func runMover() error {
 	if err != nil {
 		return fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
+	var serves kind
+	if _, err := unixmsg.Receive(line, &serves); err != nil {
+		return unlessDismissed(err)
+	}
 	stamp.Open()
 	// A first task loads nearly all the BPF that any needs. The kernel's types then take more memory than all else.
 	releaseTypes := peek.KeepTypes()
@@ -79,6 +84,9 @@ func runMover() error {
 	})
 	usual := debug.SetGCPercent(-1) // Nearly all that this takes is in use until the first task has ended.
 	criu.Warm()
+	if serves == containerKind { // No standby carries a program.
+		criu.WarmStandbys()
+	}
 	debug.SetGCPercent(usual)
 	atRest, err := listHoldings()
 	if err != nil {
@@ -86,11 +94,8 @@ func runMover() error {
 	}
 	for {
 		spec, listener, err := takeTask(line)
-		if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {
-			return nil
-		}
 		if err != nil {
-			return err
+			return unlessDismissed(err)
 		}
 		if spec.Supervised { // It gets no other task, so what it has read would only add to the peak of this move.
 			releaseTypes()
@@ -107,6 +112,14 @@ func runMover() error {
 		_ = unixmsg.Send(line, none{}) // If the line is closed, takeTask finds that.
 		shrink()
 	}
+}
+
+// unlessDismissed returns nil for an error which says only that the line has been closed.
+func unlessDismissed(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {
+		return nil
+	}
+	return err
 }
 
 // takeTask waits for the next, and gives this process the mounts that it needs.

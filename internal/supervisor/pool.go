@@ -76,6 +76,9 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 		if m, err = p.start(spec.Task, supervisor); err != nil {
 			return err
 		}
+		if err := unixmsg.Send(m.line, spec.Kind); err != nil {
+			return errors.Join(err, m.line.Close())
+		}
 		if err := unixmsg.Send(m.line, spec, listener); err != nil {
 			return errors.Join(err, m.line.Close())
 		}

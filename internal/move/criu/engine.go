@@ -34,10 +34,14 @@ var errSwitchedOff = errors.New("the standby is switched off")
 
 var standbyEngine = sync.OnceValues(standby.Open)
 
-// Warm opens what a process keeps for all its moves, and does ahead what its first move by a standby would wait for.
+// Warm opens what a process keeps for all its moves.
 func Warm() {
 	lastingThread()
 	_ = netns.OpenHome() // A move reports the failure.
+}
+
+// WarmStandbys does ahead what the first move by a standby would wait for.
+func WarmStandbys() {
 	if wantsStandby() == nil {
 		_, _ = standbyEngine() // A move reports the failure.
 	}
