@@ -94,6 +94,12 @@ bugs:
       If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call gives 0. Read `si_overrun` instead.
     tests:
       - {package: internal/move/standby, name: TestATimerKeepsTheOverrunsOfItsLastSignal}
+  - name: round-delays-a-close
+    kind: wrong answer
+    text: >-
+      A live move holds each of a running task's files for a moment, as a reader of `/proc/PID/fdinfo` does. A `close` in that moment takes effect late, so a program that binds the same port again at once can get `EADDRINUSE`. Try again.
+    tests:
+      - {package: internal/move/standby, name: TestAPortIsFreeOnceItIsClosedDuringARound}
   - name: move-closes-a-lucene-index
     kind: wrong answer
     text: >-

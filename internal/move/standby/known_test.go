@@ -4,6 +4,8 @@ package standby
 
 import (
 	"errors"
+	"os"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -28,4 +30,21 @@ func TestASignalAfterTheLastRoundIsCarried(t *testing.T) {
 		symptom = errors.New("the signal is lost")
 	}
 	known.Fails(t, "move-loses-a-late-signal", symptom)
+}
+
+// The kernel's iterator holds each file while a round reads it, so the last close may be the mover's.
+func TestAPortIsFreeOnceItIsClosedDuringARound(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("needs the task to run beside the mover")
+	}
+	k := start(t, compile(t, "rebind"), "1")
+	k.abort = true
+	var symptom error
+	for moves := 0; moves < 500 && symptom == nil; moves++ {
+		_ = k.move() // A move that is refused has had its rounds too.
+		if text := must(os.ReadFile(k.dir + "/log")); len(text) > 0 {
+			symptom = errors.New(string(text))
+		}
+	}
+	known.Fails(t, "round-delays-a-close", symptom)
 }

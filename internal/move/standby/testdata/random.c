@@ -41,6 +41,13 @@ static void *settings(void *arg) {
 	}
 }
 
+// A round may hold the port's last socket for a moment: round-delays-a-close. One that is held for 5 s has been leaked.
+static int bind_again(struct sockaddr_in6 *own) {
+	int fd = socket(AF_INET6, SOCK_DGRAM, 0);
+	for (int tries = 0; bind(fd, (void *)own, sizeof *own); usleep(1000)) MUST(errno == EADDRINUSE && ++tries < 5000);
+	return fd;
+}
+
 // Each turn makes a new channel of some type, leaves numbered messages in it for a while, and then reads them.
 static void *channels(void *arg) {
 	struct sockaddr_un name = {AF_UNIX, "\0listener"};
@@ -55,7 +62,7 @@ static void *channels(void *arg) {
 		int type = rand_r(&seed) % 5, count = rand_r(&seed) % 8, closes = rand_r(&seed) % 3 == 0;
 		if (type < 2) MUST(!socketpair(AF_UNIX, type ? SOCK_DGRAM : SOCK_SEQPACKET, 0, ends));
 		if (type == 2) MUST(!connect(ends[1] = socket(AF_UNIX, SOCK_STREAM, 0), (void *)&name, sizeof name) && (ends[0] = accept(listener, 0, 0)) >= 0);
-		if (type == 3) MUST(!bind(ends[0] = socket(AF_INET6, SOCK_DGRAM, 0), (void *)&own, sizeof own));
+		if (type == 3) ends[0] = bind_again(&own);
 		if (type == 3) MUST(!connect(ends[1] = socket(AF_INET6, SOCK_DGRAM, 0), (void *)&own, sizeof own));
 		if (type == 4) MUST((ends[1] = dup(ends[0] = memfd_create("channel", 0))) >= 0);
 		for (long i = 0; i < count; i++) MUST(write(ends[1], &i, sizeof i) == sizeof i);
