@@ -38,7 +38,7 @@ An independent test found that the first version **lost the unread data of a FIF
 
 A memfd or a deleted file of up to 4 MiB is sent whole in the freeze. A deleted one is made under its old name, which is removed at once, so a file that has since taken that name sends the move to CRIU.
 
-A deleted file of a tmpfs that is mapped shared is copied ahead as a memfd is. Every semaphore of Python's is one, so Celery and `multiprocessing` need that.
+A deleted file of a tmpfs that is mapped shared is copied ahead as a memfd is. Every semaphore of Python's is one, so Celery and `multiprocessing` need that. Celery also maps a deleted file on its overlay, which still sends it to CRIU.
 
 ## The runtime's streams
 
@@ -55,6 +55,8 @@ The kernel knows a watched file only as an inode. Its path comes from a handle, 
 | To the target's copy, after it has arrived | The search by times that CRIU's moves use |
 
 To set the copy's watches in the rounds was the other way. They would hear the files arriving, and nothing in a queue says which events came after the last of those, so it gains nothing.
+
+**A close can be reported late, and so out of order.** `IN_CLOSE_WRITE` comes with a file's last reference, and whoever reads a running process's descriptors holds one for a moment, as a mover does in its rounds. That cause is by reading. A task that closed a file and renamed it heard of the rename first once in 145 moves. With a hundred times the activity and a wait for the late event, it happened in two of three tasks in 238 moves with faults of movers, and no event was lost. It is not fixed.
 
 ## Connections to the task itself
 
@@ -83,6 +85,21 @@ A ring's counters can only be raised, by requests, at about eight million a seco
 | `snd_una` of a connection over loopback | The other end's `rcv_nxt` is compared, and is checked against this end's `write_seq`. |
 | A listener's `write_seq` | It sends nothing, and to stop listening for a moment changes that number. |
 | A pipe's `O_LARGEFILE` | Only `F_GETFL` shows it. PHP-FPM's master puts a second opening in place of its stream, the copy keeps the runtime's, and the workers hold it under another number. |
+
+## Real programs
+
+These are freezes in ms from the census, two moves each, under Podman on three cores of a busy machine. The runs were not in turn, CRIU's were by another binary on other cores, and up to 15% of the time was stolen. So they show the engine, and only roughly the gain.
+
+| Program | By CRIU | By a standby |
+|---|---|---|
+| MongoDB | 1,074 and 948 | 30 and 24 |
+| etcd | 318 and 487 | 51 and 66 |
+| Prometheus | 323 and 209 | 32 and 52 |
+| Node with its ring | 621 and 1,248 | 36 and 42 |
+| HAProxy | 328 and 341 | 51 and 30 |
+| PHP-FPM with nginx | 711 and 533 | 50 and 80 |
+
+Still left to CRIU were RabbitMQ, for one more fired one-shot watch on a file that was not identified; supervisord, for a message with credentials that waits at rsyslog's socket; Celery; and Varnish, for `mlock`. The first two are found only in the freeze. BIND and `multiprocessing` were not run again after their fixes.
 
 ## Not done
 
