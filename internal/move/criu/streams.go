@@ -27,6 +27,8 @@ import (
 //	FILE             the same, for the tree that has no name
 //	clock            the instant at which the next piece was written
 //	manifest.json    the end, which an archive that was cut short lacks
+//
+// Each entry has a [checksum] in the place of its owner's name.
 const (
 	carrierPrefix = "carrier/"
 	clockName     = "clock"
@@ -54,6 +56,7 @@ type sender struct {
 	out     *bufio.Writer // joins small images to their headers
 	archive *tar.Writer
 	told    instant // the last that was sent
+	sum     checksum
 }
 
 func newSender(to io.Writer) *sender {
@@ -117,7 +120,7 @@ func (s *sender) flushable(name string, write func(*stream) error) error {
 
 // close says that every stream is whole.
 func (s *sender) close() error {
-	if err := s.archive.WriteHeader(&tar.Header{Name: endName}); err != nil {
+	if _, err := s.entry(endName, nil); err != nil {
 		return err
 	}
 	if err := s.archive.Close(); err != nil {
@@ -148,7 +151,9 @@ func (p *pieces) Write(b []byte) (int, error) {
 }
 
 func (s *sender) entry(name string, b []byte) (int, error) {
-	if err := s.archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(b))}); err != nil {
+	s.sum.add([]byte(name))
+	s.sum.add(b)
+	if err := s.archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(b)), Uname: s.sum.String()}); err != nil {
 		return 0, err
 	}
 	return s.archive.Write(b)
@@ -175,10 +180,10 @@ func (r *sorter) receive(from io.Reader) error {
 	return cmp.Or(err, failure)
 }
 
-func (r *sorter) sort(archive *tar.Reader) error {
-	buffer := make([]byte, pieceSize)
+func (r *sorter) sort(from *tar.Reader) error {
+	buffer, archive := make([]byte, pieceSize), &checkedArchive{archive: from}
 	for {
-		header, err := archive.Next()
+		header, err := archive.next()
 		switch {
 		case errors.Is(err, io.EOF):
 			return errors.New("the state was cut short")
@@ -187,7 +192,7 @@ func (r *sorter) sort(archive *tar.Reader) error {
 		case header.Typeflag != tar.TypeReg:
 			return fmt.Errorf("the state holds %.100q, which is no stream", header.Name)
 		case header.Name == endName:
-			if _, err := archive.Next(); !errors.Is(err, io.EOF) { // so that another can follow
+			if _, err := archive.next(); !errors.Is(err, io.EOF) { // so that another can follow
 				return cmp.Or(err, errors.New("the state goes on after its end"))
 			}
 			return nil
