@@ -9,8 +9,6 @@ const (
 	fewBytes, manyBytes = 512 << 10, 4 << 20
 	// copies bounds what is sent in the search for a short round, as a multiple of the largest.
 	copies = 5
-	// Rounds that shrink by less than a third, to at most slowestShrink, may send one part in spareShare of the largest.
-	slowestShrink, spareShare = 0.9, 8
 	// patience bounds the wait for a round that is not early, and the throttling of a task that waits for its turn.
 	patience  = 10 * time.Second
 	leastRest = 5 * time.Millisecond
@@ -62,16 +60,7 @@ func (p *pace) onLink(bytes uint64) time.Duration {
 	return min(p.largest.timeFor(bytes), p.latest.timeFor(bytes))
 }
 
-// shrinks reports whether rounds that go on shrinking as this one has would soon be short. Small ones may take their time: a
-// throttle slows a server only by building a backlog, for which its clients wait longer than for the freeze that it saves.
-func (p *pace) shrinks(bytes uint64) bool {
-	if p.total == 0 || bytes <= p.last*2/3 {
-		return true
-	}
-	ratio := float64(bytes) / float64(max(p.last, 1))
-	toCome := float64(bytes) * ratio / (1 - ratio)
-	return ratio <= slowestShrink && toCome <= float64(p.largest.bytes)/spareShare
-}
+func (p *pace) shrinks(bytes uint64) bool { return p.total == 0 || bytes <= p.last*2/3 }
 
 // throttle returns the percentage for a round that is about to send so many bytes.
 func (p *pace) throttle(bytes uint64) int {

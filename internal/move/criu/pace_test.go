@@ -64,16 +64,3 @@ func TestATaskIsNotThrottledForTheSlownessOfItsFirstCopy(t *testing.T) {
 		t.Errorf("it is throttled by %d%% to shorten a round of 20 ms", percent)
 	}
 }
-
-func TestAServerWhoseRoundsShrinkSlowlyIsNotThrottled(t *testing.T) {
-	var p pace
-	for _, mebibytes := range []uint64{4707, 645, 332, 206, 134, 98, 76, 62} { // A busy redis had these.
-		if percent := p.throttle(mebibytes << 20); percent != 0 {
-			t.Fatalf("it is throttled by %d%% at %d MiB", percent, mebibytes)
-		}
-		p.after(round{bytes: mebibytes << 20, took: time.Duration(mebibytes) * 5 * time.Millisecond})
-	}
-	if p.throttle(62<<20) == 0 {
-		t.Error("it is not throttled when they no longer do")
-	}
-}
