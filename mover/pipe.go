@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/ready"
 	"perch.example/perch/internal/linux/splice"
 )
 
@@ -151,18 +150,20 @@ func (p *statePipe) Read(b []byte) (int, error) {
 // readCounted counts bytes as they leave the pipe, so that drain finds each in one place or the other.
 func (p *statePipe) readCounted(b []byte) (n int, err error) {
 	raw, _ := p.ours.SyscallConn() // fails only for a nil file
-	err = ready.Read(raw, func(fd int) (err error) {
+	if err := raw.Read(func(fd uintptr) bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		n, err = unix.Read(fd, b)
+		n, err = unix.Read(int(fd), b)
 		n = max(n, 0)
 		p.read += uint64(n)
-		return os.NewSyscallError("read", err)
-	})
+		return !errors.Is(err, unix.EAGAIN)
+	}); err != nil {
+		return 0, err
+	}
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return n, err
+	return n, os.NewSyscallError("read", err)
 }
 
 func (p *statePipe) pass(bytes uint64) {

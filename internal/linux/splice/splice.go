@@ -4,13 +4,12 @@
 package splice
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/linux/ready"
 )
 
 const (
@@ -81,13 +80,16 @@ func (w *Writer) lend(b []byte) (lent int) {
 		return 0
 	}
 	copy(part, b)
-	for err == nil && lent < len(part) {
-		err = ready.Write(raw, func(fd int) error {
-			n, err := unix.Vmsplice(fd, []unix.Iovec{{Base: &part[lent], Len: uint64(len(part) - lent)}}, flags)
+	_ = raw.Write(func(fd uintptr) (done bool) {
+		for lent < len(part) {
+			n, err := unix.Vmsplice(int(fd), []unix.Iovec{{Base: &part[lent], Len: uint64(len(part) - lent)}}, flags)
+			if err != nil && !errors.Is(err, unix.EINTR) {
+				return !errors.Is(err, unix.EAGAIN)
+			}
 			lent += max(n, 0)
-			return err
-		})
-	}
+		}
+		return true
+	})
 	w.next = (w.next + lent) % len(w.ring)
 	return lent
 }

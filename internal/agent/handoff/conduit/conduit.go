@@ -54,8 +54,6 @@ type Endpoint struct {
 	end      context.CancelFunc
 	listener net.Listener // nil if the port is taken
 	identity func() tls.Certificate
-	// protocols are those that it knows beside plain TLS.
-	protocols []string
 
 	sent, failures atomic.Uint64
 
@@ -74,7 +72,7 @@ type arrival struct {
 
 // Listen returns an endpoint, which must be closed. If it cannot have its port, it warns and only dials.
 func Listen(cfg Config) *Endpoint {
-	e := &Endpoint{cfg: cfg, identity: sync.OnceValue(newIdentity), protocols: []string{recordsProtocol}, expected: map[secret]*arrival{}}
+	e := &Endpoint{cfg: cfg, identity: sync.OnceValue(newIdentity), expected: map[secret]*arrival{}}
 	e.life, e.end = context.WithCancel(context.Background())
 	if listener, err := cfg.Network.Listen(cfg.Self); err != nil {
 		cfg.Logger.Warn("cannot listen for TCP, so large states will arrive more slowly, by UDP", "error", err)
@@ -152,17 +150,12 @@ func (e *Endpoint) accept() {
 
 // greet returns the move whose secret a caller knows, or nil.
 func (e *Endpoint) greet(l *line) *arrival {
-	l.secure = tls.Server(l, &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{e.identity()}, SessionTicketsDisabled: true, NextProtos: e.protocols,
-	})
+	l.secure = tls.Server(l, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{e.identity()}, SessionTicketsDisabled: true})
 	ctx, cancel := context.WithTimeout(e.life, openPatience)
 	defer cancel()
 	defer context.AfterFunc(ctx, l.close)()
 	var s secret
 	if _, err := io.ReadFull(l.secure, s[:]); err != nil {
-		return nil
-	}
-	if err := l.beginRecords(false); err != nil {
 		return nil
 	}
 	e.mu.Lock()
@@ -218,7 +211,7 @@ func (e *Endpoint) open(ctx context.Context, to addr.Locator, s secret, key ed25
 	}
 	l := &line{Conn: conn}
 	l.secure = tls.Client(l, &tls.Config{
-		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true, NextProtos: e.protocols,
+		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify: true, // the key is checked instead of a chain
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !key.Equal(state.PeerCertificates[0].PublicKey) {
@@ -227,9 +220,8 @@ func (e *Endpoint) open(ctx context.Context, to addr.Locator, s secret, key ed25
 			return nil
 		},
 	})
-	defer context.AfterFunc(ctx, l.close)()
-	if _, err = l.secure.Write(s[:]); err == nil {
-		err = l.beginRecords(true)
+	if err = l.secure.HandshakeContext(ctx); err == nil {
+		_, err = l.secure.Write(s[:])
 	}
 	if err != nil {
 		l.close()

@@ -39,9 +39,7 @@ var errUnsound = errors.New("the source sent a malformed piece")
 // A line is one connection, as TLS sees it. It writes all of a piece's records in one system call.
 type line struct {
 	net.Conn
-	secure *tls.Conn
-	// records is set if both ends know them. Pieces then pass TLS by.
-	records   *records
+	secure    *tls.Conn
 	gathering atomic.Bool
 	gathered  []byte
 }
@@ -143,13 +141,9 @@ func (l *line) send(ctx context.Context, out *transfer.Outlet, sent *atomic.Uint
 }
 
 func (l *line) writePiece(p transfer.Piece) error {
-	h := head{p.State, p.Final, p.Offset, p.Total, p.Trailer, uint32(len(p.Data))}
-	if l.records != nil {
-		return l.records.write(h, p.Data)
-	}
 	l.gathered = l.gathered[:0]
 	l.gathering.Store(true)
-	err := binary.Write(l.secure, binary.BigEndian, h)
+	err := binary.Write(l.secure, binary.BigEndian, head{p.State, p.Final, p.Offset, p.Total, p.Trailer, uint32(len(p.Data))})
 	if err == nil {
 		_, err = l.secure.Write(p.Data)
 	}
@@ -203,25 +197,14 @@ func (l *line) receive(ctx context.Context, in *transfer.Inlet, enter func(func(
 	})
 }
 
-func (l *line) readPiece(buffer []byte) (transfer.Piece, error) {
-	read := l.readByTLS
-	if l.records != nil {
-		read = l.records.read
-	}
-	h, err := read(buffer)
-	if err != nil {
-		return transfer.Piece{}, err
-	}
-	return transfer.Piece{State: h.State, Final: h.Final, Offset: h.Offset, Total: h.Total, Trailer: h.Trailer, Data: buffer[:h.Length]}, nil
-}
-
-func (l *line) readByTLS(buffer []byte) (h head, err error) {
+func (l *line) readPiece(buffer []byte) (p transfer.Piece, err error) {
+	var h head
 	if err := binary.Read(l.secure, binary.BigEndian, &h); err != nil {
-		return h, err
+		return p, err
+	} else if h.Length > transfer.MaxPiece {
+		return p, errUnsound
 	}
-	if h.Length > transfer.MaxPiece {
-		return h, errUnsound
-	}
-	_, err = io.ReadFull(l.secure, buffer[:h.Length])
-	return h, err
+	p = transfer.Piece{State: h.State, Final: h.Final, Offset: h.Offset, Total: h.Total, Trailer: h.Trailer, Data: buffer[:h.Length]}
+	_, err = io.ReadFull(l.secure, p.Data)
+	return p, err
 }
