@@ -55,30 +55,19 @@ func (filePageKind) send(s *Source) error {
 }
 
 func sendPages(s *Source, pages []precopy.Span) error {
-	reader := copier{
-		copy: func(c *chunk) error {
-			// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
-			if !s.writes.Read(c.spans, c.data) && s.frozen {
-				return refuse("some of those from %#x on cannot be read", c.spans[0].Start)
-			}
-			return nil
-		},
-		then: func(c *chunk) error {
-			s.pageBytes += uint64(len(c.data))
-			_, err := s.stream.Write(c.data)
-			return err
-		},
-	}
-	defer reader.abandon()
-	for c := range chunksOf(pages) {
-		if err := s.writes.ProtectAgain(c.end()); err != nil {
+	err := eachChunk(pages, func(spans []precopy.Span, room []byte) error {
+		if err := s.writes.ProtectAgain(spans[len(spans)-1].End); err != nil {
 			return refuseUntracked(err)
 		}
-		if err := reader.begin(c); err != nil {
-			return err
+		// If a running process has unmapped a span, the standby gets rubbish, which the next round replaces or drops.
+		if !s.writes.Read(spans, room) && s.frozen {
+			return refuse("some of those from %#x on cannot be read", spans[0].Start)
 		}
-	}
-	if err := reader.finish(); err != nil {
+		s.pageBytes += uint64(len(room))
+		_, err := s.stream.Write(room)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return s.stream.Flush()
@@ -122,38 +111,28 @@ func (filePageKind) receive(t *Standby) error {
 }
 
 // receivePages takes the bytes of some pages, among which are some blocks that are to be huge.
-func receivePages(t *Standby, pages, huge []precopy.Span) (err error) {
+func receivePages(t *Standby, pages, huge []precopy.Span) error {
 	if t.frozen || t.process.NoHugePages { // The freeze makes none, since finding one can take long.
 		huge = nil
 	}
-	writer := copier{copy: func(c *chunk) error {
-		data := c.data
-		for _, s := range c.spans {
-			if err := writePages(t, data[:s.Size()], s.Start); err != nil {
+	err := eachChunk(pages, func(spans []precopy.Span, room []byte) (err error) {
+		if end := spans[len(spans)-1].End; len(huge) > 0 && huge[0].Start < end {
+			if huge, err = makeHugePages(t, huge, end); err != nil {
 				return err
 			}
-			data = data[s.Size():]
+		}
+		if _, err := io.ReadFull(t.stream, room); err != nil {
+			return err
+		}
+		for _, s := range spans {
+			if err := writePages(t, room[:s.Size()], s.Start); err != nil {
+				return err
+			}
+			room = room[s.Size():]
 		}
 		return nil
-	}}
-	defer writer.abandon()
-	for c := range chunksOf(pages) {
-		if len(huge) > 0 && huge[0].Start < c.end() {
-			if err := writer.finish(); err != nil { // No lone page may be written while huge ones are on.
-				return err
-			}
-			if huge, err = makeHugePages(t, huge, c.end()); err != nil {
-				return err
-			}
-		}
-		if _, err := io.ReadFull(t.stream, c.data); err != nil {
-			return err
-		}
-		if err := writer.begin(c); err != nil {
-			return err
-		}
-	}
-	if err := writer.finish(); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return t.rseqs.mend(t, pages)

@@ -142,13 +142,14 @@ func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
 	}
 	tree.sharedBytes = 0
 	for _, c := range all {
-		for pages := range chunksOf(fromBytes[precopy.Span](c.Send)) {
-			tree.shared[c.Object].Read(pages.spans, pages.data)
-			tree.sharedBytes += uint64(len(pages.data))
-			if _, err := tree.root.stream.Write(pages.data); err != nil {
-				return err
-			}
-			pages.free()
+		err := eachChunk(fromBytes[precopy.Span](c.Send), func(spans []precopy.Span, room []byte) error {
+			tree.shared[c.Object].Read(spans, room)
+			tree.sharedBytes += uint64(len(room))
+			_, err := tree.root.stream.Write(room)
+			return err
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

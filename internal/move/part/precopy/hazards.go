@@ -74,7 +74,7 @@ func (t *tracker) awaitOutsiders() { _ = t.faults.register(Span{annex.End, annex
 
 // pinned returns the pages of a span that may yet change unseen. It comes after their protection, and before they are read.
 func (t *tracker) pinned(s Span) (pages set) {
-	if !t.mayPin.Load() {
+	if !t.mayPin {
 		return nil
 	}
 	entries := make([]uint64, s.Size()/page)

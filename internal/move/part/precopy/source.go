@@ -243,7 +243,7 @@ func (s *Source) checkNoPins(processes []Process) error {
 		anyPins = anyPins || pins
 	}
 	for _, t := range s.trackers {
-		t.mayPin.CompareAndSwap(false, anyPins)
+		t.mayPin = t.mayPin || anyPins
 		t.awaitOutsiders()
 	}
 	return nil

@@ -23,7 +23,7 @@ type tracker struct {
 	pagemap pagemap
 	faults  *userfault
 	// mayPin says that the process has been seen with the means to pin its pages.
-	mayPin atomic.Bool
+	mayPin bool
 
 	staging
 	overlay staging      // of the pages in pools that it neither supplies nor borrows

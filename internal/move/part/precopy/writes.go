@@ -16,8 +16,6 @@ type Writes struct {
 	// held has the pages that the copy has been given, and stale those of them that could not be read, or were pinned.
 	held, stale set
 	copies      fileCopies
-	// reading guards stale and copies from one Read against another.
-	reading sync.Mutex
 	// long has the long runs of anonymous pages that this round has yet to protect again.
 	long set
 	// frozen says that the last scan was the freeze's, so no page needs a mark.
@@ -162,7 +160,7 @@ func (w *Writes) checkNoPins() error {
 	if err != nil {
 		return Untracked(err.Error())
 	}
-	w.tracker.mayPin.CompareAndSwap(false, pins)
+	w.tracker.mayPin = w.tracker.mayPin || pins
 	w.tracker.awaitOutsiders()
 	return nil
 }
@@ -186,29 +184,21 @@ func (w *Writes) ProtectAgain(upTo uint64) error {
 }
 
 // Read fills b with the pages of some spans, and reports whether it could. That may fail while the process runs, and the
-// next scan then lists the span again. Calls may run beside each other, and beside ProtectAgain.
+// next scan then lists the span again.
 func (w *Writes) Read(spans []Span, b []byte) bool {
-	var pinned, unread []Span
-	rest := b
+	whole := true
 	for _, s := range spans {
 		if !w.frozen {
-			pinned = append(pinned, w.tracker.pinned(s)...)
+			w.stale = append(w.stale, w.tracker.pinned(s)...)
 		}
-		if !w.tracker.read(s, rest[:s.Size()]) {
-			unread = append(unread, s)
-		}
-		rest = rest[s.Size():]
-	}
-	w.reading.Lock()
-	defer w.reading.Unlock()
-	w.stale = append(append(w.stale, pinned...), unread...)
-	for _, s := range spans {
-		if !w.frozen && !slices.Contains(unread, s) {
+		if !w.tracker.read(s, b[:s.Size()]) {
+			w.stale, whole = append(w.stale, s), false
+		} else if !w.frozen {
 			w.copies.mark(s, b[:s.Size()])
 		}
 		b = b[s.Size():]
 	}
-	return unread == nil
+	return whole
 }
 
 // Close leaves the process as it was.
