@@ -32,14 +32,14 @@ Three runs of 897b6ee3 had stalls of 646, 490 and 2,886 ms and drains of 46, 49 
 | The task runs | 59 | 329, 283, 197 |
 
 **Wrong guess:** that this was the target's `fsync`, behind other arrivals' writes. That took 1.2 to 1.8 ms at the median and 48 at worst, and syncing arrivals each 2 MiB in place of 32 changed nothing.
-The longest steps, of up to 154 ms, were those that read a table of mounts. Each read takes a lock that the whole kernel shares, and every start of a container takes it for writing. A freeze made five such reads in turn.
+The longest steps, of up to 154 ms, were those that read a table of mounts. By reading, each waits for a lock that the whole kernel shares, and that every start of a container takes for writing. A freeze made five such reads in turn.
 
 **The busy redis's stall was its throttle.** Its rounds had 645, 332, 206 and 134 MiB, and then four more were throttled, for 1.2 s. Its freeze was 137 ms of its stall of 646.
 
 **Its slow writes are not the throttle's.** Their median is 50 to 100 ms from the drain's first seconds to its last. Its thread ran for 36% of the time and waited for a core for 57%, while a quarter of the machine was idle (1.9 stolen).
 By reading, the benchmark makes that worse than a real host would. Its machines are sibling cgroups, and a cgroup's weight is divided among the cores by its load. An agent has 100 times a container's weight, so on a container's core its machine has almost none against the other machines. That was not tested.
 
-**A stream ran at 200 to 280 MiB/s,** and 540 alone. None of its six threads was busy for half of the time, and each waited for both neighbours. So it is bound by how soon threads are woken, through buffers of 1 MiB. A pipe cannot be larger without `CAP_SYS_RESOURCE`.
+**A stream ran at 200 to 280 MiB/s,** and 540 alone. None of its six threads was busy for half of the time, and each waited for both neighbours. The likeliest limit is how soon threads are woken, through buffers of 1 MiB, but nothing below proved that. A pipe cannot be larger without `CAP_SYS_RESOURCE`.
 
 ## What was tried in the drain
 
@@ -61,14 +61,29 @@ The larger buffers, CUBIC and the weight were not kept.
 
 ## The changes
 
-| Change | Why |
-|---|---|
-| The files' last round reads its tables of mounts at once, and the target looks at its neighbours while the source works | Two waits for that lock in turn, and not five |
-| Anonymous pages do not wait for the files | Only the pages of mapped files depend on them |
-| Rounds that shrink by a tenth go on unthrottled, if all that they would send is an eighth of the first | A throttle slows a server only by a backlog |
-| Pages are read and written on a few threads, and a long round goes in chunks of 1 MiB | The target's sorter and engine take turns for each chunk |
-| A conduit seals each piece whole, under a key that its TLS session exports | TLS copies each twice at either end. The ends agree on it in the handshake, so 0.6 keeps to TLS. |
-| A busy stream waits in `poll`, and not in Go's poller | No thread is in that poller while the packets' loop runs, or the stream |
+| Change | The idea | Verdict |
+|---|---|---|
+| The files' last round reads its tables of mounts at once, and the target looks at its neighbours while the source works | Two waits for that lock in turn, and not five | Kept. See below. |
+| Anonymous pages do not wait for the files | Only the pages of mapped files depend on them | Kept. The target began on them 8, 11 and 9 ms into the freezes below, against 17, 21 and 12. |
+| Rounds that shrink by a tenth go on unthrottled, if all that they would send is an eighth of the first (9a1319e6) | A throttle slows a server only by a backlog | Removed. It made 13 to 16 rounds of 9 to 11, and both large redis servers were throttled all the same. |
+| Pages are read and written on a few threads, and a long round goes in chunks of 1 MiB (71b31d8a) | The target's sorter and engine take turns for each chunk | Removed |
+| A conduit seals each piece whole, under a key that its TLS session exports (902f142e) | TLS copies each twice at either end | Removed |
+| A busy stream waits in `poll`, and not in Go's poller (the same commit) | No thread is in that poller while the packets' loop runs | Removed |
+
+One redis of 1.15 GiB under 20,000 writes a second was then moved alone, with each change taken out by itself. The builds ran in turn, three times.
+**The machine lost 0.7 to 5.3 cores to its hypervisor, with 6 busy, so these show only that no gain is large.**
+
+| Build | First round, s | CPU-seconds at the source | Stall, ms | Stolen |
+|---|---|---|---|---|
+| Before | 4.1; 2.7; 2.6 | 7.6; 7.0; 7.1 | 254; 102; 89 | 5.3; 2.5; 1.7 |
+| All the changes | 3.6; 2.9; 2.5 | 8.5; 8.2; 6.9 | 283; 312; 121 | 5.3; 3.9; 2.5 |
+| But by TLS | 4.1; 3.0; 2.6 | 8.4; 8.5; 7.7 | 98; 109; 115 | 5.2; 3.5; 1.9 |
+| But in Go's poller | 2.9; 2.7; 2.3 | 8.0; 6.8; 7.2 | 133; 102; 104 | 3.9; 3.3; 1.7 |
+| But in small chunks | 3.9; 2.7; 2.6 | 8.6; 8.1; 6.2 | 186; 91; 51 | 4.7; 2.9; 2.6 |
+| But one chunk at a time | 3.0; 2.7; 2.2 | 5.9; 6.8; 7.1 | 256; 104; 92 | 3.3; 2.4; 0.7 |
+
+Two pairs of runs on four crowded cores agreed: 2.3 and 2.4 s before, and 2.2 and 2.4 with all. So the guesses about turns and about the poller were wrong, or some other limit hides them.
+That redis's rounds stop shrinking at about 8 MiB and 30 ms, so its target of 25 ms is missed too.
 
 ## Not built
 

@@ -55,6 +55,11 @@ Three ways in which the copy's areas could never merge again, so that `mremap` f
 
 **Sparse memory swelled,** from 12 to 1,034 MiB, since each lone page that was written under `MADV_HUGEPAGE` took a huge one. A standby now has huge pages off until its last round, except while it faults in the blocks that were huge at the source.
 
+## Memory that is locked
+
+An area is locked in the standby as soon as it is mapped, since `mlock` in the freeze would walk all its pages. Pages are dropped with `MADV_DONTNEED_LOCKED`. Locking a file's private area copies its pages, so the freeze then counts those against the source's.
+`mlockall(MCL_FUTURE)` is still refused. So are named areas, since the test kernels lack them.
+
 ## Timers that send signals
 
 `ITIMER_REAL` may fire in either copy at any moment of the freeze. It is read after the signals that wait, and one that has fired since is set to fire at once, where its two signals become one. The witness compares "set, or its signal waits", and neither by itself. A row with a period of 1.5 ms tests that.
