@@ -63,10 +63,10 @@ The larger buffers, CUBIC and the weight were not kept.
 
 | Change | The idea | Verdict |
 |---|---|---|
-| The files' last round reads its tables of mounts at once, and the target looks at its neighbours while the source works | Two waits for that lock in turn, and not five | Kept. See below. |
+| The files' last round reads its tables of mounts at once, and the target looks at its neighbours while the source works | Two waits for that lock in turn, and not five | Kept, as it only takes waits away. In three pairs of drains of 16 containers on four crowded cores, the median freeze was 36, 40 and 47 ms without it, and 32, 44 and 40 with it. That is within the noise, and its effect on the longest was not measured. |
 | Anonymous pages do not wait for the files | Only the pages of mapped files depend on them | Kept. The target began on them 8, 11 and 9 ms into the freezes below, against 17, 21 and 12. |
 | Rounds that shrink by a tenth go on unthrottled, if all that they would send is an eighth of the first (9a1319e6) | A throttle slows a server only by a backlog | Removed. It made 13 to 16 rounds of 9 to 11, and both large redis servers were throttled all the same. |
-| Pages are read and written on a few threads, and a long round goes in chunks of 1 MiB (71b31d8a) | The target's sorter and engine take turns for each chunk | Removed |
+| Pages are read and written on a few threads, and a long round goes in chunks of 1 MiB (71b31d8a) | The target's sorter and engine take turns for each chunk | Removed. Debian's kernels also let only the tracer's thread at closed pages. |
 | A conduit seals each piece whole, under a key that its TLS session exports (902f142e) | TLS copies each twice at either end | Removed |
 | A busy stream waits in `poll`, and not in Go's poller (the same commit) | No thread is in that poller while the packets' loop runs | Removed |
 
