@@ -16,15 +16,10 @@ func TestAChunkThatOnlyTheTracerMayCopyIsCopied(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	tracer := unix.Gettid()
-	writer := copier{copy: func(*chunk) error {
+	check(eachChunk([]precopy.Span{{End: 8 * chunkSize}}, func([]precopy.Span, []byte) error {
 		if unix.Gettid() != tracer {
 			return unix.EIO
 		}
 		return nil
-	}}
-	defer writer.abandon()
-	for c := range chunksOf([]precopy.Span{{End: 8 * smallChunk}}) {
-		check(writer.begin(c))
-	}
-	check(writer.finish())
+	}))
 }
