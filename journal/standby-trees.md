@@ -57,6 +57,24 @@ gunicorn's freeze varies widely. Its last rounds had 2 to 8 MiB, which is probab
 
 An idle process costs about 1 ms of processor time for both ends (`BenchmarkTreeFreeze`), a third of it the witness's. Left to try: hash shared memory beside the first stage, or track it; give the files' round the engine's list of areas; and spare a fork's unchanged areas their snapshot.
 
+## Random moves under random kills
+
+`TestRandomMovesOfATreeUnderRandomKillsLoseNothing` moves `testdata/family.c`, which forks for each connection and runs pipelines all the time. It drives the engine and its movers, without agents or a store. Issue 69 asks for 1,000 moves. They were run in shards, four at a time, and **not as one chain**.
+
+| Seeds | Commits | Kills | Connections | Result |
+|---|---|---|---|---|
+| 1186892652, 3168826275, 1673598448 | 250 each | 346 | 10,470 | Nothing lost |
+| 2133957520 | Not logged; 340 s of about 480 | | | **Failed** |
+| 2428634553, 3712169453, 3529501126, 936476908, run in its place with the same binary | 63 each | 101 | 3,207 | Nothing lost |
+
+**The failure is a real fault, now listed as `round-delays-a-close`.** The program closed a UDP socket, bound its port again, got `EADDRINUSE`, and ended itself. A program that does only that met it 234 times in 258 aborted moves, and never in 8 s alone. Reading its `/proc/PID/fdinfo` in a loop had the same effect, 67 times in 3 s. So the cause is very probably the reference that the kernel's `task_file` iterator takes for each file, though it was not isolated from a move's other readers. CRIU's pre-copy uses that iterator too, and was not tried. A cure would read the table of descriptors without references until the freeze. The random program now waits up to 5 s for that port.
+
+Beside the 1,002 commits and 364 attempts that a kill aborted, 17 were refused, and the source ran on:
+
+- 12 did not converge, on crowded cores.
+- 3 met a descriptor with no type, perhaps one that was being closed.
+- In 2 the witness found a pipe in the source where the copy had another file. **That was not traced.** It may be a fault in the rounds that only the witness stops.
+
 ## Wrong guesses, and what tests found
 
 - The first process that has an end of a socket pair is not always its maker, and `SO_PEERCRED` tells. The witness refused that.
