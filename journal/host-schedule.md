@@ -78,7 +78,7 @@ With loops the drain takes twice as long, as it should, but the stalls are far o
 
 ## Why writes wait during a copy
 
-This is not fixed. `container-rack`, with all hosts on the same 32 threads:
+This is not fixed, and [copy-speed.md](copy-speed.md) has later trials. `container-rack`, with all hosts on the same 32 threads:
 
 | Engine; freezes; preparations | Worst group | JVM | redis | Copy | Drain, s | Copies | Stolen |
 |---|---|---|---|---|---|---|---|
