@@ -67,7 +67,7 @@ bugs:
   - name: move-hides-the-freezes-file-events
     kind: wrong answer
     text: >-
-      A change to watched files during a freeze aborts the move. But a watch still misses opens and reads then, changes to a copied tmpfs or layer or on a server, and a removal from a directory in which the task has a socket or a deleted file.
+      A change to watched files during a freeze aborts the move. But a watch still misses opens and reads then, changes to a copied tmpfs or layer or on a server, and a removal from a directory in which the task has a socket or a deleted file. During the copy, `IN_CLOSE_WRITE` can come after later events.
     tests:
       - {package: tests/memory, name: TestAWatchHearsOfTheFreezesChanges}
   - name: unix-peer-that-has-ended-becomes-another
