@@ -26,7 +26,18 @@ There, 13 are right. All nine misses are too short:
 | Large memory, by CRIU | redis, gunicorn with 5 processes | 101, 189 | 219, 884 |
 | Not looked into | tomcat, mysql, uwsgi, celery | 30, 36, 33, 169 | 67, 86, 74, 385 |
 
+Then 13 other programs were moved on the same machine, and **10 were right, where the aim was nine in ten.** The misses were bind (25 against 114, since CRIU took over), postgres (46 against 93) and minio (25 against 130).
+No idle machine was measured.
+
 Higher prices would fit that machine, but would refuse moves that an idle one makes in time. A forecast that is too short costs at most two freezes of the limit's length.
+
+## A mixed drain
+
+Ten of the census's programs were drained under load with `--max-stall 100ms`, once. The dry run named the two that were then refused: celery, at 168 ms, and one whose own label allowed 1 ms.
+Six moved while their clients ran, frozen for 34 to 88 ms. varnish froze for 78 ms before its standby gave up, and CRIU's forecast of 325 ms then refused it. tomcat had not moved yet when the clients stopped. No client had an error.
+Clients waited up to 567 ms during the moves, and up to 239 ms before them, since all shared three cores.
+
+That run found a bug. A move that was open when the limit was raised failed the old limit, and left its task `unmovable`. Such a failure no longer counts.
 
 ## Left
 
