@@ -78,7 +78,7 @@ row gunicorn-1g 'gunicorn python3-flask' 'Http 80' '-e MODEL_MIB=1024' 'cd /apps
 row gunicorn-limit 'gunicorn python3-flask' 'Http 80' '-e MODEL_MIB=400 --memory 1g' 'cd /apps; exec gunicorn -b 0.0.0.0:80 -w 4 --threads 2 --preload web:app'
 row mysql-1g 'forge/mysql-server python3-pymysql' 'Mysql big' '' "$MYSQL --innodb-buffer-pool-size=1G --skip-log-bin"
 
-# These run as another user, which CRIU cannot dump without CAP_SYS_RESOURCE.
+# These run as another user, so without CAP_SYS_RESOURCE only a standby can carry them.
 row postgres 'postgresql-15 python3-psycopg2' Postgres '' 'mkdir -p /run/postgresql; chown postgres /data /run/postgresql; cd /data; as="setpriv --reuid postgres --regid postgres --init-groups /usr/lib/postgresql/15/bin"
 	$as/initdb -A trust /data; echo "host all all all trust" >>pg_hba.conf; exec $as/postgres -D /data -h "*"'
 row apache 'apache2' 'Http 80' '' 'cp /apps/apache.conf /etc/apache2/sites-enabled/000-default.conf; a2enmod -q proxy_http; exec apache2ctl -DFOREGROUND'
