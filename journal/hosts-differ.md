@@ -51,6 +51,7 @@ The flags of areas, files, locks, signals and Internet sockets have kept their n
 | A container that Podman starts from a login has a `loginuid`, and its standby had none. **Every container that was started by hand went to CRIU.** | The standby sets its own, before it has other threads. |
 | 6.12 shows `SO_TXREHASH` as changed on every Unix socket, and 7.3 refuses the option there. **CRIU's move of nginx aborted after its freeze.** | The target passes over it on such a socket. |
 | Debian's 7.3 lets only a tracer's own thread write a read-only page through `/proc`. Once pages were copied on several threads, **every move to it fell back.** | A chunk that fails is copied again by the tracer. |
+| AppArmor notes a label at an exec under `no_new_privs`, which an entrypoint's script makes and a standby does not. **Such confined containers went to CRIU.** | That note is left out while it is the thread's label still, and is otherwise refused. |
 | Guests start up to a second apart in their times of day, and a standby refused the one that was 270 ms ahead | None in Perch. The rig keeps time, as NTP would. |
 
 ## Before the freeze

@@ -36,7 +36,10 @@ kernel() { on "$1" uname -r | cut -d. -f1,2; }
 # move N ENGINE moves the task to a guest, and fails unless that engine has carried it.
 move() {
   local outcome
-  outcome=$(on 0 "perch move $task --to g$1 2>&1") || fails "$outcome"
+  outcome=$(on 0 "perch move $task --to g$1 2>&1") || {
+    [[ $outcome != *"did not answer"* ]] || bad "the guests are too starved to answer within half a second: $outcome"
+    fails "$outcome"
+  }
   expect_engine "$@"
 }
 

@@ -32,7 +32,7 @@ var selinuxTable = table{
 var apparmorTaskTable = table{
 	name: "aa_task_ctx",
 	rules: []rule{
-		presence("nnp", "It is the label that the thread had when it gave up new privileges, which is its label still or a wider one."),
+		ignored("nnp", "It is the label at the first exec without new privileges, and must be the thread's still. The next exec would note that same one."),
 		ignored("label_replacement_pending", aDeferral),
 	},
 }
@@ -153,7 +153,15 @@ func taskSecurity(s scope) link {
 		}
 	}
 	blob, part := s.member("security"), s.layout(apparmorTaskTable.name)
-	return link{children: func(w *walker, o object) { w.child(part, blob.in(o.raw)) }}
+	noted, cred, credBlob := s.of("aa_task_ctx").member("nnp"), s.member("cred"), s.of("cred").member("security")
+	offset := credOffsets(s)[moduleAppArmor]
+	return link{children: func(w *walker, o object) {
+		w.child(part, blob.in(o.raw))
+		first := w.value(blob.in(o.raw), noted)
+		if first != 0 && first != w.value(w.value(cred.in(o.raw), credBlob)+offset, place{0, 64}) {
+			w.obstacle(Unsupported, "its AppArmor label has changed since it gave up new privileges")
+		}
+	}}
 }
 
 // checkLandlock proves that the blob's parts are where credOffsets has them: a thread enters a domain, which must show.
