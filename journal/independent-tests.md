@@ -14,11 +14,11 @@ Those of `kinds.c` leave datagrams, messages and events unread, and keep timers,
 
 | What | Engine | Commit | How | Fixed in |
 |---|---|---|---|---|
-| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | Open |
+| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | [In part](bugs/stop-cuts-a-print-short.md) |
 | **A timerfd that is due, and whose interrupt has yet to run, never fires.** It was lost after 7 moves, and after 17. | Standby | ee4dbecc | Reading what the comparison leaves to the engine; `move-stops-a-timerfd-that-is-due` | 9dc4397c |
 | **A child that has failed with 128 is collected as a success,** and 255 becomes 127. The news of a continued child is lost. | CRIU | ee4dbecc | `zombies` and `stops` | 24949d17 |
 | **Forked workers swell from 58 to 299 MiB** if they share written pages of a private mapping whose file is still open. It was a regression. | CRIU | 14a9c8a0 | Reading that fix | 1a32ea92 |
-| The same, from 58 to 298 MiB | Standby | Before trees landed | The same case | |
+| The same, from 58 to 298 MiB | Standby | Before trees landed | The same case | Goes to CRIU, and holds at 7ee07fe9 |
 | **A named pipe loses its unread bytes** if only its writer has it open. | Both | 698fd333 | An odd case | ec87dca5, 4bb95d29 |
 | **A JVM's young child moves, and `destroy()` then fails in silence.** Only CRIU's path refused it. | Standby | 698fd333 | Reading; `standby-moves-a-jvms-young-child` | c1678083 |
 | The reader of a named pipe sees a hang-up before any writer has come. | CRIU | ee4dbecc | An odd case | 24949d17 |
@@ -28,6 +28,14 @@ Those of `kinds.c` leave datagrams, messages and events unread, and keep timers,
 | A host of 0.6 leaves a second read-only bind writable for good, which also keeps that container off standbys. | CRIU | 698fd333 | The rolling upgrade below | |
 
 Two false refusals were found too: a timer's last overruns (811b904d), and a zombie outside the tree (a85a6989).
+
+**Two things are unexplained.** Neither harmed its task's data.
+
+- Once in about 900 moves by standbys, at c05c6e52, the target read [a garbled state](bugs/garbled-state.md), and the move aborted. A build with a checksum on each piece saw nothing in 188 more tries of that task, nor did the race detector in 34.
+- Once in about 560 tries of `stops`, at 32d0b396, a move made no progress for 10 s, until it was cancelled. The target's containerd then kept its bundle for another 10 s.
+  Meanwhile a socket's end of file came late, probably because a child that `stops` had forked still held the other end.
+
+A watch's events were late at least twice. When `watches` waited for them, none was lost in 59 moves, though none was seen to be late either.
 
 ### What held
 
@@ -44,6 +52,10 @@ Two false refusals were found too: a timer's last overruns (811b904d), and a zom
 | Datagrams, messages and watches; loopback and timers; the new path of the copy | Standby | Up to c05c6e52 | 60, 114 and 90 moves |
 | `holds-postgresql-keeps-its-books-through-moves`, with cancels and a killed mover, seed 7531 | Standby | 24fd1390 | 11 moves, 8,141 transfers |
 | The log of a container with a terminal | CRIU | Up to c05c6e52 | 26 moves, no line lost |
+| Mapped memfds that change their size, AIO and watches, with cancels in the freeze | Standby | 7ee07fe9 | 98 moves |
+| Named and deleted semaphores, deleted files in `/dev/shm`, and a listener's spent watch | Both | 7aaef6bb | Five cases held, and one was refused unharmed. |
+| Drains of families, a forked SQLite and redis under every kind of fault, seed 7541 | Standby | 7aaef6bb | 66 faults, 18 moves, 32,995 requests |
+| `tests/checker`, seed 7551 | | 30e3e6b0 | 10,559 calls, 1,567 moves, 104,323 messages |
 
 `holds-commits-while-one-replica-is-away` did not notice a planted bug, in which no pin was ever taken for broken. The likely reason is that routers remember the latest revision, which also keeps an old log from founding an era. So it tests the whole, and not the witnesses.
 
