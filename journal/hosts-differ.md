@@ -86,3 +86,22 @@ So it needs a third offset in Linux.
 | Published ports | Refused, but for a container that is moving | |
 
 On a slow target, a move's second attempt met the first one's container, which the runtime had not removed within 5 s, and failed as "another container has the task's address". It now removes that first.
+
+## What has been run on the guests
+
+Each ran to its end once, on Debian's 6.12.117, 7.3.11 and 7.2.12, and on the code of that hour. Four cores served four guests.
+
+| Test | Result |
+|---|---|
+| `engines-take-turns` | Holds. A redis that is not root made seven moves among the three kernels, three by a standby and four by CRIU. |
+| `servers-change-kernels` | By standbys: nginx went to 7.3, to 7.2 and back. Node as user 1000, with its rings, went to 7.3 and back. PostgreSQL under Podman went to 7.3. The rows `root`, `redis` and `java` have not passed: the last two failed for causes that were then mended, and none was run again. |
+| `sparse-memory-stays-small` | Holds: 9 MiB before, after a standby and after CRIU. It had not been run since the fix for huge pages, and needed no other. |
+| `weights-are-put-back` | Holds. The container's weight was 20, 4,999 in the freeze, and 20 after its mover was killed. |
+| `target-lacks-a-profile` | Holds. |
+| `kinds-are-carried-on-an-older-kernel` | On 6.12 one row failed, for a clock's reading that came 357 ms late on starved cores. No declaration was lacking. |
+| `first-steps`, `containers-return-after-a-boot`, `drain-servers`, `podman-after-a-move` | **Not run to their end.** So the units' order and the scopes' drop-in are untried. |
+| `tests/stock/run` as a whole | **Not run.** Its steps were, one by one. |
+
+- Four moves aborted since the target was silent for its 500 ms, each within a minute of a restart of its agent. Emulation is the likely cause, and that was not proven.
+- A test of a pod that is not root was written, and never run for want of time. The commit "Take out the stock guests' test of a pod" has it.
+- Linux 6.1 and 6.18 were not tried with this code. By reading, unread data in a Unix stream sends a move between 6.12 and 7.3 to CRIU, since only 7.3 has `inq_len`.
