@@ -37,6 +37,6 @@ MariaDB reads and writes its files through an io_uring, for which the kernel add
 | **Let a standby leave them out** | Chosen. They have no state once every request has given its result, and the copy's kernel starts its own at need. |
 
 Only a thread of the program can finish a request, so a freeze that catches one lets the task run on, and stops it again. A ring that is never seen without one is refused before the copy.
-The kinds of request are read from the ring's slots, which are used again. So one that gives several results could go unseen, if the counters also agreed by chance.
+The kinds of request are read from the ring's slots, which are used again. So one that gives several results could go unseen, if the counters also agreed. A reader showed that this takes no chance: a multishot poll that has fired once leaves them equal. The witness now also compares the ring's armed polls.
 
 A standby carries contexts of AIO too. Only requests move a context's tail, so it makes as many polls of an eventfd, which end at once.

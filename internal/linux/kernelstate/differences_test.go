@@ -32,6 +32,7 @@ var silentLosses = []change{
 	{"a pipe's size", aPipe, `fcntl.fcntl(r, fcntl.F_SETPIPE_SZ, 8192)`, "fd[3].object.ring_size"},
 	{"a socket pair's peer", `x, y = socketpair(), socketpair()`, `swap(x[1].fileno(), y[1].fileno())`, "fd[4].object.sk.peer"},
 	{"TCP_USER_TIMEOUT", aConnection, `s.setsockopt(IPPROTO_TCP, TCP_USER_TIMEOUT, 5000)`, ".icsk_user_timeout"},
+	{"a ring's poll that has given a result and is still armed", aPipe + `; os.write(w, b"x"); ring = call(425, 1, ctypes.create_string_buffer(120))`, `poll_for_good(ring, r)`, ".armed_polls"},
 }
 
 var processChanges = []change{

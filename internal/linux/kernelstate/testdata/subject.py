@@ -24,6 +24,17 @@ def area(pages=4):
     return call(9, 0x10000000, pages * 4096, 3, 0x100022, -1, 0)
 
 
+def poll_for_good(ring, fd):
+    """Submits a multishot poll for reading to a new io_uring of one entry."""
+    probe = ctypes.create_string_buffer(120)
+    os.close(call(425, 1, probe))
+    (tail,) = struct.unpack_from("I", probe, 44)
+    queues, requests = (call(9, 0, 4096, 3, 1, ring, offset) for offset in (0, 0x10000000))
+    ctypes.memmove(requests, struct.pack("BBHiQQII", 6, 0, 0, fd, 0, 0, 1, select.POLLIN), 32)
+    ctypes.c_uint.from_address(queues + tail).value = 1
+    call(426, ring, 1, 0, 0, 0, 0)
+
+
 def program(*instructions):
     """Returns a struct sock_fprog."""
     kept.append(ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions)))
