@@ -31,7 +31,7 @@ The first sketch had a pin of one entry, and a compare-and-set at the witnesses.
 | Variant | Terms | Result | States |
 |---|---|---|---|
 | The design | 4 | No loss, in a whole search | 10 million |
-| The design | 6 | No loss, but **the search ran out of its 8 GB** | 65 million |
+| The design | 6 | No loss, in a whole search that kept only a hash of each state (`-DHC4`, 17 GB, an hour) | 346 million |
 | `USED`: a pin is never used after a write | 6 | False, as it should be | 2.3 million |
 | `UNSEALED`: a proposed pin is used | 6 | Loses a commit | 1.5 million |
 | `QUICK_END`: one entry ends a pin | 6 | Loses a commit | 2.3 million |
@@ -40,7 +40,7 @@ The first sketch had a pin of one entry, and a compare-and-set at the witnesses.
 | `REVERTED`: a witness goes back with its memory | 6 | Loses a commit | 4.5 million |
 | `ANY_MAJORITY` founds an era | 2 | Loses a commit | 22,000 |
 
-**So the design is not yet proved at the depth at which its planted faults show.** The first model spent two terms on each entry, and at five terms it passed even without witnesses. 
+A search that keeps hashes can miss a state, though rarely. One that kept the states ran out of its 8 GB at six terms. The first model spent two terms on each entry, and at five terms it passed even without witnesses. 
 The model also lacks five replicas, changes of members, a replica that is reverted with its memory, and an election or a founding that other steps interrupt.
 
 A reverted witness loses a commit only together with an old disk. Quorums of witnesses that meet in two would bear one.
@@ -82,7 +82,7 @@ A witness keeps one number, the highest broken pin, so it needs no list. A pin t
 | An outsider counts nobody | None | `TestAReplicaOutsideAPinLeadsNobody` |
 | A snapshot has the pin | None | `TestASnapshotKeepsThePin` |
 
-So a seed is a weak test of these rules, and the scripted tests are the guard.
+So a seed is a weak test of these rules, and the scripted tests are the guard. The design itself passed 5,000 seeds, and 2,000 before its last fix.
 
 ### What it gains and costs
 
