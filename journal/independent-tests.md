@@ -56,6 +56,11 @@ A watch's events were late at least twice. When `watches` waited for them, none 
 | Named and deleted semaphores, deleted files in `/dev/shm`, and a listener's spent watch | Both | 7aaef6bb | Five cases held, and one was refused unharmed. |
 | Drains of families, a forked SQLite and redis under every kind of fault, seed 7541 | Standby | 7aaef6bb | 66 faults, 18 moves, 32,995 requests |
 | `tests/checker`, seed 7551 | | 30e3e6b0 | 10,559 calls, 1,567 moves, 104,323 messages |
+| `tests/checker`, seed 7563 | | abb0143a | 16,690 calls, 1,218 moves, 110,902 messages |
+| Drains of two families, a forked SQLite and redis under every kind of fault, seed 7561 | Standby | abb0143a | 59 faults, 14 moves, 18,091 requests, no wrong answer |
+| The same, seed 7562 | CRIU | abb0143a | 53 faults, 18 moves, 16,572 requests, no wrong answer |
+
+The last three ran under `SCHED_IDLE`, beside other work. **The last two printed `FAILS`,** only because `ps` shows no niceness in that class, which the script takes for a raised one. So they do not show that no task keeps a mover's priority.
 
 `holds-commits-while-one-replica-is-away` did not notice a planted bug, in which no pin was ever taken for broken. The likely reason is that routers remember the latest revision, which also keeps an old log from founding an era. So it tests the whole, and not the witnesses.
 
