@@ -133,8 +133,27 @@ Two figures are not explained. In two runs SQLite's stall was longer than any fr
 
 The agent's cgroup has the weight that it has under systemd. `parallel` was 2, and is now only an upper bound of 64, so the agent's admission decides. Neither was timed.
 
+## Trials that gained too little
+
+`full-host` with 8 cores for the source, three runs each. At most 0.2 cores were stolen, but for one run with 0.44. The first six rows share their seeds.
+
+| Policy | p99 stall, ms | Drain, s | Copy |
+|---|---|---|---|
+| **More preparations while half the cores are idle** | 50, 47, 48 | 11.0, 10.3, 10.7 | 10 to 12 |
+| While a quarter are | 74, 62, 63 | 8.3, 8.2, 9.2 | 10 to 16 |
+| Half, and all copies pause during any freeze | 50, 47, 55 | 11.2, 10.0, 10.9 | 8 to 11 |
+| Half, and preparations have `cpu.idle` | 50, 46, 47 | 11.9, 11.2, 12.2 | 8 to 9 |
+| A quarter, with `cpu.idle` | 47, 52, 56 | 9.5, 9.4, 10.1 | 8 to 9 |
+| An eighth, with `cpu.idle` | 57, 48, 60 | 9.1, 8.5, 9.4 | 9 to 11 |
+| A third, on a later build, where half gave 45, 139 and 51 | 58, 88, 66 | 10.2, 8.6, 9.3 | 13 to 16 |
+
+None meets both targets. The stall is mostly a JVM's freeze, which is 41 ms alone. `cpu.idle` would also need a floor for busy hosts. Each trial was a few lines, and they were not kept.
+Twelve runs of `two-sources` on separate machines could not tell these apart, for stolen time. Starting without the survey's second did not shorten this drain, since the survey needs the same cores.
+
+"Raise a task's cgroup while it is stopped to open its userfaultfd" was meant for busy hosts. With 8 loops on each, the p99 was 105, 188 and 170 ms with it, and 124, 157 and 160 without. A later commit removes it.
+There the median freeze is only 24 to 30 ms, against 21. The p99 delay before the drain is already 20 to 65 ms, and the drain takes 2.6 times as long.
+
 ## Not done
 
-- A target does not bound its small arrivals. On separate machines, one of 4 cores that two sources fed had a run queue of 30 to 49.
 - One large copy at a time, against two.
 - The weights under version 2. The test machines have the `cpu` controller only under version 1.

@@ -123,4 +123,13 @@ A small program in place of `perch-runc` would save most of its 75 ms, but is on
 ## A cost to programs
 
 `criu-move-holds-a-second-copy`, which CI does not play, allows a program's move 48 MiB at its source. It took 44 and 39 at 1d1a8b72, and takes 54 to 59 at ce5fe74e; with `PERCH_ENGINE=criu`, 51 and 53.
-By reading, a program's mover now opens the standby's engine and keeps the kernel's types, though it serves one task and never uses a standby. It should be told its kind before it warms up. That has not been tried.
+A program's mover now drops the kernel's types and searches for SQLite with a small buffer (45 to 51 MiB), collects its garbage sooner (43 to 48, and 48 to 54 on a later build), and opens no standby's engine.
+With all that it took 37 to 48 MiB in 15 runs, and 55 in one, so the margin is gone.
+
+## A sweep cost the square of a host's containers
+
+An agent looks at every container that has arrived, every 2 s and after each move, and finding one container's record read them all. It now remembers where each is, and checks that.
+By themselves those lookups fell from 62 ms a sweep to 0.9 with 50 containers, and from 580 to 2.6 with 140. `full-host` gives a target only 10, and did not change.
+
+These were measured and not built, in CPU-ms for each move. A small `perch-runc` starts in 6 ms against 15, which would save 50. A survey that skipped the neighbours would save 15 among 40, and 45 among 100.
+Listing a task's connections took 10 ms twice, once of them in the freeze, on a machine with many other sockets.

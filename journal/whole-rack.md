@@ -56,3 +56,26 @@ Where a freeze's time went, in ms from its start at each host:
 The floor's run failed in its set-up, on [a lost reply](bugs/last-message-lost-at-a-close.md).
 
 Comparing 135 clocks in turn took 20 s, twice a run, and the last machine heard of the traffic's start up to 0.5 s late. Both are mended. This round took 165 core-hours, of which 63 went before the first run.
+
+## Second round, at 7b7fe667
+
+The questions were whether the drain now ends when it loses the leader, a router and a target, what the floor is, and what cheaper targets have gained.
+These machines were worse. In each drain some source or client lost 50 to 70% of its time for a minute or more. **No drain's values were checked,** since each run was stopped after 190 to 250 s to save the machines' time.
+
+| Run | Sources that were safe | Aborts | What held it up |
+|---|---|---|---|
+| Failures, seed 9502 | 38 | 1,005 | One client's machine, which lost about half its time |
+| `whole-rack`, seed 9501 | All, after 92 s; half after 31 | 103 | The same |
+| Failures, 9503, without that client | 59; half after 31 s | 31 | A source that lost 50 to 60%, and had made 47 freezes |
+| Failures, 9504, with the calmest machines as sources | 58; half after 34 s | 145 | A source that lost 45 to 70%, and a task that the drain gave up on |
+| The floor, for 20 s | | | The p99 delay was 581 ms, and 498 writes waited for over 2 s. Every value was right. |
+
+The targets' shares were now 29 to 66 tasks in seed 9503, against 21 to 143 before.
+
+**A slow client can keep a task from moving. This is not fixed.** Most aborts said that "a connection awaits the acknowledgement of data that the agent has not kept".
+The agent keeps a copy only of what is sent once the move has begun. It waits 5 s for older data to be acknowledged or sent again, then freezes the task anyway, and aborts. After five such failures the drain stops trying the task, until it is resumed.
+The first round had a starved client too, and no such abort; why is not known. Reading unacknowledged data from the socket would remove the cause. Not counting these aborts would at least keep the drain going.
+
+The other aborts were nearly all "the thread has not stopped". [Raising the task's weight for that stop](host-schedule.md#trials-that-gained-too-little) was tried only on calm machines.
+
+The two rounds took 430 core-hours. What is still needed is machines that lose little time: the floor here is twelve times the target.
