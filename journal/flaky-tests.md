@@ -239,3 +239,11 @@ It now mutes the source as the target restores, and waits until the source has c
 | `TestAProcessIsBusyWhileItMayHaveAnIDInHand` | A change to SQLite's detection had not been run against it. It failed every time. | 698fd333 |
 | `TestAKilledAddWithholdsNoLaterDiscard` | It takes the first use of its context for the first call to the store. A new wait for the agent used the context before that. It failed every time. | That wait uses the context only if it must wait. The test is unchanged. |
 | `move-loses-a-timer-that-is-due` | Starved. It ran out of its 80 s in the run's first minute and a half, beside emulated guests, with 19% stolen. Every job then took about twice as long as in the run before, and those of later minutes took less. | None. It takes 30 s, and its limit stands. |
+
+## Three failures of one quiet run
+
+| Job | Cause | Fix |
+|---|---|---|
+| `deadline-moves-a-spread-drain-cold` | The product. A spread that a deadline had shortened could leave the last start at the very limit for a live move, and was then not fitted again. By reading, the first fit came before every task was queued. With 16 runs at once it failed 8 of 32, and 1 of 32 at ee4dbecc. We first suspected slow moves; the stamps showed late starts. | A shortened spread is fitted again if its last start comes after three quarters of the time. 32 of 32 then held. |
+| `TestSeveralMovesOutliveTheirMovers/hung_at_the_target` | The product, by reading. The watchdog finds a mover by its listener, which a new one claims only after it has started up. One that hung before that was never killed, and its container stayed on the target. | The agent kills a new mover that has not claimed its listener in 8 s. An agent that restarts meanwhile still misses it. |
+| `TestCRIUKeepsAContainersLimitsAndInterface` | A move aborted for a signal in its freeze, though the test sends none. runc 1.1 in the foreground passes its own scheduler's `SIGURG` on to the container (runc's pull request 3368). That is the likely cause, and was not reproduced. | `SIGURG` aborts no move. |

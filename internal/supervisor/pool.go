@@ -82,6 +82,7 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 		if err := unixmsg.Send(m.line, spec, listener); err != nil {
 			return errors.Join(err, m.line.Close())
 		}
+		go killUnlessClaimed(spec.Socket, m.process)
 	}
 	p.follow(m, spec.Task)
 	return nil

@@ -85,6 +85,26 @@ func killMover(socket string) {
 	}
 }
 
+// killUnlessClaimed watches a new mover until it has claimed its listener, since killMover cannot find it before then.
+func killUnlessClaimed(socket string, started *os.Process) {
+	for range maxSilence {
+		if time.Sleep(pingInterval); !isOwnListener(socket) {
+			return
+		}
+	}
+	_ = started.Kill() // It may have just ended.
+}
+
+func isOwnListener(socket string) bool {
+	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: socket})
+	if err != nil {
+		return false
+	}
+	defer func() { _ = conn.Close() }()
+	peer, err := peerOf(conn)
+	return err == nil && int(peer.Pid) == os.Getpid()
+}
+
 func isMover(pid int) bool {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

@@ -24,7 +24,7 @@ It counts from the stop, so it also aborts for a signal that the engine would st
 What is left:
 
 - The time from the watch's last look before the release until the old copy is collected. A signal that is found before that copy is killed is named in the mover's log.
-- A signal that is sent to one thread, by `tgkill`, and the five that a mover uses itself: `SIGSTOP`, `SIGCONT`, `SIGKILL`, `SIGCHLD` and `SIGTRAP`.
+- A signal that is sent to one thread, by `tgkill`, and the five that a mover uses itself: `SIGSTOP`, `SIGCONT`, `SIGKILL`, `SIGCHLD` and `SIGTRAP`. So is `SIGURG`, which an older runc sends by mistake.
 
 ## Tests
 

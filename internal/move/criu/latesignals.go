@@ -96,8 +96,9 @@ func (w *signalWatch) late() (all []string) {
 	return all
 }
 
-// moversSignals are those that a mover sends or arranges by itself.
-var moversSignals = []unix.Signal{unix.SIGSTOP, unix.SIGCONT, unix.SIGKILL, unix.SIGCHLD, unix.SIGTRAP}
+// moversSignals are those that a mover sends or arranges by itself, and SIGURG. Go's scheduler uses that, and an older runc in
+// the foreground passes its own on.
+var moversSignals = []unix.Signal{unix.SIGSTOP, unix.SIGCONT, unix.SIGKILL, unix.SIGCHLD, unix.SIGTRAP, unix.SIGURG}
 
 // sentSignals leaves out those of timers and other events, whose causes move with the task.
 func (w *watchedProcess) sentSignals(s status) ([]unix.Signal, error) {

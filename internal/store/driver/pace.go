@@ -72,7 +72,12 @@ func (r *drainer) fitSpread(now time.Time) {
 			}
 		}
 	}
-	if room := max(r.timeLeft(now)-cold, 0); left > 0 && r.queue.UntilStart(now, left) >= room {
+	room := max(r.timeLeft(now)-cold, 0)
+	latest := room
+	if r.over() != r.drain.Over { // It may have been shortened before every task was assessed and queued.
+		latest = room * 3 / 4
+	}
+	if left > 0 && r.queue.UntilStart(now, left) >= latest {
 		gap := room / 2 / time.Duration(left)
 		r.shortened = min(r.over(), gap*time.Duration(r.drain.Total))
 		r.tooTight = timing{r.drain.Over, r.drain.Deadline}
