@@ -211,7 +211,7 @@ with the sender's limit, and CRIU sends from inside the program. Other jobs are 
 
 `TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight` then reproduced it, with 24 descriptors in flight and a soft limit of 12. The soft limit is now raised to 16,384 for the dump. A low *hard* limit, as in the first test, can be raised only with `CAP_SYS_RESOURCE`; without it the move may abort, and the program runs on.
 
-**Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four. Only a build with cgo calls that, and the packages are built without.
+**Also open:** given all 32 cores, its case of `ulimit -v` failed twice of twice, since `perch run` could not start a thread (`pthread_create failed`) before the program began. CI has always given it four. Only a build with cgo calls that, and the packages are built without. It failed so again under a plain `go test` on 32 cores, and is now on the list as `run-cannot-start-under-a-limit-on-address-space`.
 
 ## TestCRIUMovesADownloadAtBothEnds
 
