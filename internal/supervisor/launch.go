@@ -164,9 +164,6 @@ func Start(t mover.Task, c Confinement, stopping Stopping, args []string, readAh
 	}
 	cmd.ExtraFiles = slices.Concat(cmd.ExtraFiles, given, []*os.File{theirs})
 	cmd.Env = slices.Concat(os.Environ(), c.User.Environment(), []string{"PERCH_ADDRESS=" + t.ID.String()})
-	if s.Kind == programKind {
-		cmd.Env = withOneArena(cmd.Env)
-	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	if err := start(cmd); err != nil {
 		return nil, errors.Join(err, p.lifeline.Close())

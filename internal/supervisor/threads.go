@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -20,22 +19,7 @@ const (
 	gcPercent = 25
 )
 
-// oneArena is for a binary that is linked with glibc, which would otherwise reserve 64 MiB of address space for each thread.
-// It is an unusual way to write 1, so that a program's own setting is not taken for it.
-const arenaVariable, oneArena = "MALLOC_ARENA_MAX", "0x01"
-
-// withOneArena returns the environment in which to start a supervisor.
-func withOneArena(environment []string) []string {
-	if _, chosen := os.LookupEnv(arenaVariable); chosen {
-		return environment
-	}
-	return append(environment, arenaVariable+"="+oneArena)
-}
-
 func reserveResources() {
-	if os.Getenv(arenaVariable) == oneArena {
-		_ = os.Unsetenv(arenaVariable) // so that the program does not inherit it; this cannot fail
-	}
 	runtime.GOMAXPROCS(runningThreads)
 	debug.SetGCPercent(gcPercent)
 	// Goroutines that are locked at once each need a thread, and the runtime never ends one that has been unlocked.

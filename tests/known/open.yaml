@@ -370,11 +370,6 @@ bugs:
     text: >-
       The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48.
     scripts: [criu-move-holds-a-second-copy]
-  - name: run-cannot-start-under-a-limit-on-address-space
-    kind: other promise
-    text: >-
-      On a machine of many cores, `perch run` can fail to start under `ulimit -v` of 2 GB if it was built with cgo. Use the package, or build with `CGO_ENABLED=0`.
-    scripts: [run-cannot-start-under-a-limit-on-address-space]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
