@@ -1,7 +1,7 @@
 # The audit
 
 The simulation and `perch bench` were written alongside the product, and could share its mistakes. So
-[the audit](../docs/testing.md#audit) was written by a model that had read only the project's brief, the docs and the public
+[the audit](../docs/reference/testing.md#audit) was written by a model that had read only the project's brief, the docs and the public
 packages' comments. The code was read afterwards, for the last two sections. A second model, which never read the
 product's code, later [narrowed its excuses](#the-audit-excused-too-much) and repeated the runs.
 
@@ -512,7 +512,7 @@ Reading the product's changes found two faults. Each has a test that failed firs
 | A host that has backed off tries routers 200 ms apart, and a packet 200 ms later began the search again. With one slow peer to keep it backed off, a steady sender tried 3 of 16 routers in 2 s. With those three and the task's old host dead, it could not find the task while the backoff lasted. | Later packets leave a search alone while it widens and no router answers. The crowd's tests and 5,000 biased seeds pass. |
 | A held-back task pays for what its timers queued at 8 segments in 100 ms. One message of 1 MiB stopped all its timers for as long as the test ran, and would have for about 10 s. | The debt is at most 1 s. Forgiving it all would undo the hold, since a late timer sends all that is due. `busy-rack` was not run again. |
 
-Left as it is: one lost packet, or a cut between two hosts, also counts as congestion. A quiet host then takes a second longer to get round a fault, as [the guarantees](../docs/guarantees.md) say.
+Left as it is: one lost packet, or a cut between two hosts, also counts as congestion. A quiet host then takes a second longer to get round a fault, as [the guarantees](../docs/reference/guarantees.md) say.
 
 ### Repeated outages
 
@@ -597,7 +597,7 @@ where the machine was not overloaded.
 ### A name that changed hands as the majority went
 
 In seed 7166412 a name was taken over, the scheduler's watch showed that, and the leader was killed at once. No router had the change. For the 4 s without a majority all three gave the previous holder, in 42 answers that were over 2 s stale.
-The caller had been told "unknown", and could then have been told "committed" if no router was in reach. **The stale answers after "unknown" remain**, and the check can still fail on them. [The manual](../docs/network.md#dns) states it.
+The caller had been told "unknown", and could then have been told "committed" if no router was in reach. **The stale answers after "unknown" remain**, and the check can still fail on them. [The manual](../docs/reference/network.md#dns) states it.
 
 Routers could refuse to answer without a majority, but then every name would fail for the sake of one. A naming is now confirmed only once a router has it ([names](names.md#a-change-that-no-router-has)). Watches are not held back.
 

@@ -47,7 +47,7 @@ a BFD session does with its state field. Earlier releases ignore an unknown flag
 | `0650a40` and `a9b1870`, the first five | 1,100,000 | 3 | at least 8 |
 
 Where the table says "at least", only each batch's longest wait was kept. The counts are too small to show that the rate has fallen.
-The [guarantees](../docs/guarantees.md#limits-of-the-2-s-bound) list where the margin can still run out.
+The [guarantees](../docs/reference/guarantees.md#limits-of-the-2-s-bound) list where the margin can still run out.
 
 ## What it costs a drain
 

@@ -3,7 +3,7 @@
 This was the page of figures halfway through the work on real containers and busy hosts. [Today's](../docs/performance.md) replace it.
 
 The number that matters is the p99 stall of the worst stream group while a rack is drained and switched off.
-[Scenarios](../docs/testing.md#what-is-measured) defines it. The [journal](third-release-figures.md) has the figures of earlier builds.
+[Scenarios](../docs/reference/testing.md#what-is-measured) defines it. The [journal](third-release-figures.md) has the figures of earlier builds.
 
 Most targets below are missed. Every run is given, and every promise held in it unless its row says otherwise.
 
@@ -29,7 +29,7 @@ Commit 5b6d77b stopped hosts without namespaces from working in rounds early on 
 | The same on another such machine, one run | | 101 | 20.8 | Both missed; no reset | 5b50115 |
 | The same on 8 machines | 25 ms; 10 s | 66, 125, 83 | 8.3 each | Stall missed; no retransmission | 5291f91 |
 | The same, with 50 busy loops on each of the seven | 200 ms; 30 s | 1,550; 4,324 | 25.2; 30.3 | Missed; **both broke the 2 s promise** | 3afaefe; 5291f91 |
-| 50 redis servers off one host, by [CRIU](../docs/containers.md#criu) | 100 ms; 2 s | 88, 93, 100 | 1.35, 1.35, 1.32 | Met | 1215f01 |
+| 50 redis servers off one host, by [CRIU](../docs/reference/containers.md#criu) | 100 ms; 2 s | 88, 93, 100 | 1.35, 1.35, 1.32 | Met | 1215f01 |
 
 On one machine the traffic alone takes most of the cores, and one kernel makes and removes every namespace. On several, most of
 what is left is the freeze of the few tasks with hundreds of connections. The [journal](real-sockets-bench.md) follows each bottleneck.

@@ -4,7 +4,7 @@
 
 The bugs that break a promise need three or four rare things at once, inside a move that takes a millisecond.
 Real processes reach such a moment by luck, and cannot show it again. So all protocol logic takes time, randomness
-and I/O as inputs, and `harness/sim` drives the whole of it from one seed. [The manual](../docs/testing.md#simulation)
+and I/O as inputs, and `harness/sim` drives the whole of it from one seed. [The manual](../docs/reference/testing.md#simulation)
 says how to use it.
 
 ## Decisions
@@ -13,7 +13,7 @@ says how to use it.
   bulletin, packet source, cache entry, router table and answer is compared with that as it appears, so a failure
   is near its cause. Judging a record afterwards, as `perch bench` does, was not built here.
 - **The 2 s promise is checked during the storm**, not only after it. That took writing down exactly what excuses
-  a stream, which became [docs/guarantees.md](../docs/guarantees.md). It found seven of the bugs below.
+  a stream, which became [docs/reference/guarantees.md](../docs/reference/guarantees.md). It found seven of the bugs below.
 - **Aim some faults, and leave most out.** Some faults strike as a move's message leaves, and each seed uses a
   random part of the kinds of fault. Neither was compared with uniform faults.
 - **Bugs are kept as scripts.** Seeds were the first plan, but a seed that had failed usually took another course

@@ -1,6 +1,6 @@
 # Sizing a fleet
 
-[The manual](../docs/deployment.md#sizing) gives the advice. This entry says where its numbers come from, and where the design ends.
+[The manual](../docs/reference/deployment.md#sizing) gives the advice. This entry says where its numbers come from, and where the design ends.
 
 A host needs about 25 MiB for its agent, and one core for each 80,000 to 100,000 packets a second that its tasks take in and answer, among 1,000 other hosts. It uses up to
 16 cores, but one task's own work gets only one. Long runs of packets between namespaces go several times faster.

@@ -95,7 +95,7 @@ Under `runc` and containerd, redis, memcached, the JVM, Node 20 and the SQLite s
 
 ## Sockets without ports, FIFOs and files without names
 
-[standby-descriptors.md](standby-descriptors.md) has those. [docs/engines.md](../docs/engines.md) lists what is still left to CRIU.
+[standby-descriptors.md](standby-descriptors.md) has those. [docs/reference/engines.md](../docs/reference/engines.md) lists what is still left to CRIU.
 
 ## Still wrong
 

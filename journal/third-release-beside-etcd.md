@@ -86,11 +86,11 @@ Few of 40,000 hosts want any one change, so there the laps do not fill: `-burst 
 The ratios at the top are medians of each round's own. Every lowest figure is from one round in which the hypervisor withheld
 133 CPU seconds.
 
-On a shared connection the Go client [batches](../docs/api.md) concurrent calls. With 1,000 connections nearly all the CPU goes on HTTP/2,
+On a shared connection the Go client [batches](../docs/reference/api.md) concurrent calls. With 1,000 connections nearly all the CPU goes on HTTP/2,
 and a creation's p99 was 126 and 148 ms, against etcd's 79 and 100. Calls that take over 250 ms have every client connect to every
 replica, which slows them further: in the starved round the p99 was 1.6 s.
 
-These are bursts. Perch remembers each request for ten minutes, which [limits](../docs/api.md#limits) a steady rate to about
+These are bursts. Perch remembers each request for ten minutes, which [limits](../docs/reference/api.md#limits) a steady rate to about
 11,000 requests a second, of any size.
 
 ## Two million tasks
@@ -110,7 +110,7 @@ These are bursts. Perch remembers each request for ten minutes, which [limits](.
 | A commit's p99 before; during those starts | 10 and 15 ms; 13 and 10 ms | |
 | An idle `perch host` with an empty cache | 20.2 MiB (20.1 to 20.5), mostly the program's file; 0.01% of a core. Measured with `-hosts 20` | |
 
-These are sizes soon after loading. Steady work adds [130 bytes for each recent request](../docs/deployment.md#sizing), which is 27 MB at 350 a second,
+These are sizes soon after loading. Steady work adds [130 bytes for each recent request](../docs/reference/deployment.md#sizing), which is 27 MB at 350 a second,
 and up to 20 MiB of log. A replica was not measured in that state with 40,000 hosts, and may then be over the target.
 
 A cache of 5,000 entries adds 8,192 slots of 32 bytes to an agent. Commits during snapshots are timed in
@@ -144,4 +144,4 @@ There is no figure for changes at this size. In the one run, 100,000 agents star
 with 446 MiB in the largest replica and 399 MiB in the largest router, but had not all subscribed a minute later, when the benchmark
 gave up. With 6,250 hosts for each router, subscribing takes at least 39 s. `-set-up` sets how long the benchmark waits.
 
-The [journal](third-release-at-scale.md#on-busy-machines) has a run of this fleet on separate machines, with streams, and [sizing](../docs/deployment.md#sizing) says where the design ends.
+The [journal](third-release-at-scale.md#on-busy-machines) has a run of this fleet on separate machines, with streams, and [sizing](../docs/reference/deployment.md#sizing) says where the design ends.

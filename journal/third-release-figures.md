@@ -3,7 +3,7 @@
 These figures are of builds up to `686155f`, and "now" means that release. [Performance](../docs/performance.md) has today's.
 
 The number that matters is the p99 stall of the worst stream group while a rack is drained and switched off.
-[Scenarios](../docs/testing.md#what-is-measured) defines it. This page covers fleets of up to 10,000 hosts; [scale](third-release-at-scale.md)
+[Scenarios](../docs/reference/testing.md#what-is-measured) defines it. This page covers fleets of up to 10,000 hosts; [scale](third-release-at-scale.md)
 has 40,000 and more, and [peers](third-release-beside-etcd.md) compares Perch with etcd.
 
 ## Method
@@ -19,7 +19,7 @@ The floor is the same traffic with `--no-events`. Builds alternate, each under i
 
 There were two kinds of machine, both AMD EPYC virtual machines of 32 cores. The *busy* ones ran nothing else, but shared their
 hypervisor with other tenants. The *quiet* one had no time stolen, though small builds and tests ran on up to four of its cores at times.
-Hosts have [short time slices](../docs/deployment.md#install), as under `perch host`; an embedded agent does not get them by default.
+Hosts have [short time slices](../docs/reference/deployment.md#install), as under `perch host`; an embedded agent does not get them by default.
 
 ## The drain
 
@@ -59,7 +59,7 @@ worst group's p99 as the median (worst; pooled):
 | Busy, with up to 310 CPU s withheld from a drain and its floor | `c9eb9f4`, five | 5.1 (32) | | 4.4 (39) |
 
 So the drain is close to its floor on both, and better than the second release only in a busy machine's tail. Part of that
-is the harness, which now tears down dead hosts [one at a time](../docs/testing.md#benchmark). The plot is of the second release on a Xeon.
+is the harness, which now tears down dead hosts [one at a time](../docs/reference/testing.md#benchmark). The plot is of the second release on a Xeon.
 
 ![Delay over time in a drain](drain.svg)
 

@@ -1,4 +1,4 @@
-# Installs Perch in a cluster. It needs two Secrets with keys; see docs/kubernetes.md.
+# Installs Perch in a cluster. It needs two Secrets with keys; see docs/reference/kubernetes.md.
 apiVersion: v1
 kind: Namespace
 metadata:

@@ -31,6 +31,7 @@ contents:
   - {src: perch.fish, dst: /usr/share/fish/vendor_completions.d/perch.fish}
   - {src: monitoring/alerts.yaml, dst: /usr/share/perch/monitoring/}
   - {src: monitoring/dashboard.json, dst: /usr/share/perch/monitoring/}
-  - {src: docs/*.md, dst: /usr/share/doc/perch/}
+  - {src: README.md, dst: /usr/share/doc/perch/README.md}
+  - {src: docs/, dst: /usr/share/doc/perch/docs/}
   - {src: copyright, dst: /usr/share/doc/perch/copyright}
   - {src: changelog.gz, dst: /usr/share/doc/perch/changelog.gz}

@@ -3,7 +3,7 @@
 
 Its rules are that a host has at most --capacity tasks and at most one of each service, and that a service
 has one task in motion at a time. Starting a second copy takes over from the first, which then exits with 3.
-It keeps nothing of its own, so a successor finds all that it needs in the store. See docs/api.md.
+It keeps nothing of its own, so a successor finds all that it needs in the store. See docs/reference/api.md.
 """
 
 import argparse

@@ -7,7 +7,7 @@
 //
 // # What checks each promise
 //
-// The promises are those of docs/guarantees.md. Tests named without a package are in this one. The simulation
+// The promises are those of docs/reference/guarantees.md. Tests named without a package are in this one. The simulation
 // excuses none of the four cases in which a host does not retry.
 //
 // Promise 1. A stream survives a move:

@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// This file is the promise of 2 s, with the excuses that docs/guarantees.md lists and no other.
+// This file is the promise of 2 s, with the excuses that docs/reference/guarantees.md lists and no other.
 
 const (
 	resumeWithin = 2 * time.Second

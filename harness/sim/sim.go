@@ -10,7 +10,7 @@ import (
 	"perch.example/perch/internal/store/state"
 )
 
-// A Rule is something that must hold in every run. docs/guarantees.md gives the exact conditions.
+// A Rule is something that must hold in every run. docs/reference/guarantees.md gives the exact conditions.
 type Rule string
 
 // The rules.

@@ -14,7 +14,7 @@ So it can neither undo the cover nor go round it by `/proc/PID/root` of a root p
 **Cost.** A program that reads the cluster's directory, mounts, or runs CRIU itself needs `--privileged`. Each supervisor has one more thread.
 
 **Left.** A program that may write root's files and change its own links can always get out, by a file that the machine later runs or by a link's other end. Existing programs rely on both.
-`docs/security.md` lists the ways, which come from reading and were not tried. Closing them means another user by default, which breaks most programs, or a user namespace that owns the network namespace and a root of the task's own, which is a container.
+`docs/reference/security.md` lists the ways, which come from reading and were not tried. Closing them means another user by default, which breaks most programs, or a user namespace that owns the network namespace and a root of the task's own, which is a container.
 
 **A test that failed by chance.** `TestAProgramHasTheKeysOnlyIfItIsPrivileged` first looked for the keys under `/proc/PID/root` of every process on the
 machine. It failed whenever an unrelated one was open to the task, such as a node of the audit, which runs in a user namespace. The first guess, that only

@@ -1,7 +1,7 @@
 # An independent test of copying ahead
 
 **The question.** Can a move commit and be wrong, or abort and leave its task changed, now that memory and files are copied while it runs?
-The tester wrote none of that code, and took the promises from docs/moves.md, files.md and guarantees.md.
+The tester wrote none of that code, and took the promises from docs/reference/moves.md, files.md and guarantees.md.
 
 **The method.** Self-checking programs were moved back and forth between machines with their own files, under `perch run` and Podman. Some
 keep a model of their memory or files, and change both at random during the rounds. The others ask the kernel about themselves before and after each move.

@@ -1,4 +1,4 @@
-# docs/monitoring.md says what to do about each. They expect the jobs perch-store, perch-router, perch-gateway and perch-host,
+# docs/reference/monitoring.md says what to do about each. They expect the jobs perch-store, perch-router, perch-gateway and perch-host,
 # and keep clusters apart by a label "cluster" if there is one. None fires once for each host.
 groups:
   - name: perch-store

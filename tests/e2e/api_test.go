@@ -157,7 +157,7 @@ func TestGRPC(t *testing.T) {
 	}
 }
 
-// The limits are those that docs/api.md states.
+// The limits are those that docs/reference/api.md states.
 func TestOversizedRequestsChangeNothing(t *testing.T) {
 	s := up(t)
 	leader, scheduler := s.leader(), s.httpAs("scheduler", true)

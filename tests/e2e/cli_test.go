@@ -225,7 +225,7 @@ func TestUpKeepsFilesThatAreNotItsOwn(t *testing.T) {
 	}
 }
 
-// TestClusterByHand follows docs/cli.md.
+// TestClusterByHand follows docs/reference/cli.md.
 func TestClusterByHand(t *testing.T) {
 	s := newShell(t)
 	dir, at := t.TempDir(), testnet.Locators(4)

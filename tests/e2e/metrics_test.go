@@ -207,13 +207,13 @@ func checkQueries(t *testing.T, scraped map[string]float64) {
 			}
 		}
 	}
-	docs, suffix := string(must(os.ReadFile("../../docs/monitoring.md"))), regexp.MustCompile(`(_bucket|_sum|_count)?(\{.*)?$`)
+	docs, suffix := string(must(os.ReadFile("../../docs/reference/monitoring.md"))), regexp.MustCompile(`(_bucket|_sum|_count)?(\{.*)?$`)
 	for series := range scraped {
 		if name := suffix.ReplaceAllString(series, ""); strings.HasPrefix(name, "perch_") && !strings.Contains(docs, "`"+name+"`") {
-			t.Errorf("docs/monitoring.md lacks %s", name)
+			t.Errorf("docs/reference/monitoring.md lacks %s", name)
 		}
 		if reason, ok := strings.CutPrefix(series, `perch_drops_total{reason="`); ok && !strings.Contains(docs, "`"+strings.TrimSuffix(reason, `"}`)+"`") {
-			t.Errorf("docs/monitoring.md lacks %s", series)
+			t.Errorf("docs/reference/monitoring.md lacks %s", series)
 		}
 	}
 }
@@ -232,7 +232,7 @@ func promtool(t *testing.T, input string, args ...string) {
 
 func TestAlertsAndDashboard(t *testing.T) {
 	all, alerts := queries()
-	for _, file := range []string{monitoring + "/alerts_test.yaml", "../../docs/monitoring.md"} {
+	for _, file := range []string{monitoring + "/alerts_test.yaml", "../../docs/reference/monitoring.md"} {
 		for _, alert := range alerts {
 			if !strings.Contains(string(must(os.ReadFile(file))), alert) {
 				t.Errorf("%s lacks %s", file, alert)

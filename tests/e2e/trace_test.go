@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// TestTroubleshooting follows docs/monitoring.md.
+// TestTroubleshooting follows docs/reference/monitoring.md.
 func TestTroubleshooting(t *testing.T) {
 	s := up(t)
 	a, b := s.run("task", "create", "-q", "--host", "host-0"), s.run("task", "create", "-q", "--host", "host-1")

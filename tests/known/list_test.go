@@ -107,7 +107,7 @@ func readmeSection(bugs []buglist.Bug) string {
 
 func knownIssuesPage(bugs []buglist.Bug) string {
 	var page strings.Builder
-	page.WriteString("\nThese bugs are open, worst first. Each breaks a promise of the manual, and [has a test](testing.md#fault-scripts-and-open-bugs) that is expected to fail.\n")
+	page.WriteString("\nThese bugs are open, worst first. Each breaks a promise of the manual, and [has a test](reference/testing.md#fault-scripts-and-open-bugs) that is expected to fail.\n")
 	for _, k := range kinds {
 		if lines := bullets(bugs, k.name); lines != "" {
 			fmt.Fprintf(&page, "\n## %s\n\n%s", k.heading, lines)

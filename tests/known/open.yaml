@@ -21,7 +21,7 @@ bugs:
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-
-      If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
+      If a replica's machine is reverted with its memory, it can make a majority with one that lags, and later commits vanish. That takes an [uptime that does not show the revert](docs/reference/guarantees.md#4-a-commit-is-on-a-majority-and-stays). Reboot a reverted machine before it reaches the network.
     tests:
       - {package: internal/store/replica, name: TestARevertedReplicaMakesNoMajorityWithOneThatLags}
   - name: slow-client-deletes-a-restarted-container
@@ -120,7 +120,7 @@ bugs:
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if the routers restart in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
+      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if the routers restart in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/reference/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang
@@ -132,7 +132,7 @@ bugs:
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
-      On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](docs/security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
+      On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](docs/reference/security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
     scripts: [run-can-open-a-copy-of-the-keys-under-criu]
   - name: restore-admits-a-revoked-machine-until-a-receipt
     kind: hole
@@ -371,5 +371,5 @@ bugs:
       The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48.
     scripts: [criu-move-holds-a-second-copy]
 
-# These scripts break an assumption of docs/guarantees.md, and show what then happens.
+# These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

@@ -23,7 +23,7 @@ eventually() {
 }
 
 # guide HEADING: the first commands under it in the manual.
-guide() { awk -v h="## $1" '$0 == h { under = 1 } inside && /^```/ { exit } inside; under && /^```sh/ { inside = 1 }' "$REPOSITORY/docs/kubernetes.md"; }
+guide() { awk -v h="## $1" '$0 == h { under = 1 } inside && /^```/ { exit } inside; under && /^```sh/ { inside = 1 }' "$REPOSITORY/docs/reference/kubernetes.md"; }
 
 # The cluster's cgroups lie below the caller's, and so keep its limits.
 cgroups() {

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A kernelFeature is something that moves can do without, at a price. docs/kernels.md has a table that is made from these.
+// A kernelFeature is something that moves can do without, at a price. docs/reference/kernels.md has a table that is made from these.
 type kernelFeature struct {
 	since          release
 	gives, without string

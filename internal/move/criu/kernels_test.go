@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite the table in docs/kernels.md")
+var update = flag.Bool("update", false, "rewrite the table in docs/reference/kernels.md")
 
 func TestTheManualSaysWhatEachKernelGives(t *testing.T) {
-	const path, head = "../../../docs/kernels.md", "| Linux | Gives | Before that |\n|---|---|---|\n"
+	const path, head = "../../../docs/reference/kernels.md", "| Linux | Gives | Before that |\n|---|---|---|\n"
 	var rows strings.Builder
 	for _, f := range kernelFeatures {
 		fmt.Fprintf(&rows, "| %v | %s | %s%s. |\n", f.since, f.gives, strings.ToUpper(f.without[:1]), f.without[1:])

@@ -18,7 +18,7 @@ import (
 // The oldest CRIU is 4.2. Earlier ones cannot restore TCP connections on current kernels, or leave a restore stopped.
 const oldestMajor, oldestMinor = 4, 2
 
-const whereCRIU = "/usr/share/doc/perch/containers.md says where to get it"
+const whereCRIU = "/usr/share/doc/perch/docs/reference/containers.md says where to get it"
 
 // noSettings keeps CRIU from reading /etc/criu/default.conf and ~/.criu, which are there for its other users.
 const noSettings = "--no-default-config"

@@ -4,7 +4,7 @@ package standby
 
 import "encoding/gob"
 
-// A fileType is one type of open file. The dry run, both ends of a move and the table in docs/engines.md all go by fileTypes.
+// A fileType is one type of open file. The dry run, both ends of a move and the table in docs/reference/engines.md all go by fileTypes.
 type fileType struct {
 	// name is sent to the target, and is the manual's too.
 	name   string

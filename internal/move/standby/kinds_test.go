@@ -13,10 +13,10 @@ import (
 	"testing"
 )
 
-var updateManual = flag.Bool("update", false, "rewrite the table of descriptors in docs/engines.md")
+var updateManual = flag.Bool("update", false, "rewrite the table of descriptors in docs/reference/engines.md")
 
 func TestTheManualListsEveryTypeOfFile(t *testing.T) {
-	const page, heading = "../../../docs/engines.md", "| Descriptor | It is left to CRIU if |\n|---|---|\n"
+	const page, heading = "../../../docs/reference/engines.md", "| Descriptor | It is left to CRIU if |\n|---|---|\n"
 	var rows strings.Builder
 	for _, each := range fileTypes {
 		fmt.Fprintf(&rows, "| %s | %s |\n", each.name, cmp.Or(each.unless, "Never."))
@@ -28,7 +28,7 @@ func TestTheManualListsEveryTypeOfFile(t *testing.T) {
 	if *updateManual {
 		check(os.WriteFile(page, []byte(wanted), 0))
 	} else if text != wanted {
-		t.Error("docs/engines.md differs from fileTypes; run `go test ./internal/move/standby -run Manual -update`")
+		t.Error("docs/reference/engines.md differs from fileTypes; run `go test ./internal/move/standby -run Manual -update`")
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// A diagnosis turns evidence into findings. docs/monitoring.md lists their kinds.
+// A diagnosis turns evidence into findings. docs/reference/monitoring.md lists their kinds.
 type diagnosis struct {
 	*evidence
 	blocking, others []*perchv1.Finding

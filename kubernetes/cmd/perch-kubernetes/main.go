@@ -1,4 +1,4 @@
-// Command perch-kubernetes has the parts of Perch that run as pods. See docs/kubernetes.md.
+// Command perch-kubernetes has the parts of Perch that run as pods. See docs/reference/kubernetes.md.
 package main
 
 import (

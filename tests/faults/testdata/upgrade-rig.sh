@@ -12,7 +12,7 @@ restart() {
 		within 15 ready "$m" && within 15 perch status --servers || verdict "$m did not come back: $(tail -n 1 "$m.log")" false
 	done
 }
-# upgrade HOST...: the steps of docs/upgrades.md.
+# upgrade HOST...: the steps of docs/reference/upgrades.md.
 upgrade() {
 	perch backup save before.bak >&2 || die "the backup"
 	PERCH=$NEW; restart s1 s2 s3 r1 r2 "$@"

@@ -1,4 +1,4 @@
-// A server as docs/embedding.md describes it, whose agent also runs namespaces. It keeps its address in a file, and asks for it again at each start.
+// A server as docs/reference/embedding.md describes it, whose agent also runs namespaces. It keeps its address in a file, and asks for it again at each start.
 package main
 
 import (

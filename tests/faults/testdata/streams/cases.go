@@ -103,7 +103,7 @@ func init() {
 			l.router(2 + i)
 			l.waitRouters(3)
 			l.run("router", "remove", l.at(10+i), "--cluster", l.dir+"/c")
-			time.Sleep(secs(10)) // as docs/operations.md says
+			time.Sleep(secs(10)) // as docs/reference/operations.md says
 			l.signal(fmt.Sprint("router", i), syscall.SIGTERM)
 		}
 		must(l.api.Drain(ctx, client.DrainRequest{Hosts: []string{"h0"}}, func(client.DrainEvent) {}))
