@@ -32,6 +32,6 @@ contents:
   - {src: monitoring/alerts.yaml, dst: /usr/share/perch/monitoring/}
   - {src: monitoring/dashboard.json, dst: /usr/share/perch/monitoring/}
   - {src: README.md, dst: /usr/share/doc/perch/README.md}
-  - {src: docs/, dst: /usr/share/doc/perch/docs/}
+  - {src: docs, dst: /usr/share/doc/perch/docs, type: tree}
   - {src: copyright, dst: /usr/share/doc/perch/copyright}
   - {src: changelog.gz, dst: /usr/share/doc/perch/changelog.gz}
