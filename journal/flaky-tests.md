@@ -255,3 +255,11 @@ It now mutes the source as the target restores, and waits until the source has c
 | `deadline-moves-a-spread-drain-cold` | The product. A spread that a deadline had shortened could leave the last start at the very limit for a live move, and was then not fitted again. By reading, the first fit came before every task was queued. With 16 runs at once it failed 8 of 32, and 1 of 32 at ee4dbecc. We first suspected slow moves; the stamps showed late starts. | A shortened spread is fitted again if its last start comes after three quarters of the time. 32 of 32 then held. |
 | `TestSeveralMovesOutliveTheirMovers/hung_at_the_target` | The product, by reading. The watchdog finds a mover by its listener, which a new one claims only after it has started up. One that hung before that was never killed, and its container stayed on the target. | The agent kills a new mover that has not claimed its listener in 8 s. An agent that restarts meanwhile still misses it. |
 | `TestCRIUKeepsAContainersLimitsAndInterface` | A move aborted for a signal in its freeze, though the test sends none. runc 1.1 in the foreground passes its own scheduler's `SIGURG` on to the container (runc's pull request 3368). That is the likely cause, and was not reproduced. | `SIGURG` aborts no move. |
+
+## TestChurnLosesNothing: "no table describes a descriptor of type "
+
+The product was wrong. A snapshot of a running task lists its descriptors first and reads their files later, and it holds none of them. The task closed an epoll set in between, and a pipe took the memory of its name, which was then empty.
+An obstacle had to be in three looks in a row, on the guess that rubbish differs from look to look. It does not, since the kernel's allocators reuse memory in the same order in each turn of a loop. Under the race detector 305 of 4,000 looks had this very obstacle, and a task that only replaces descriptors had one four times in a row.
+
+An obstacle must now be in each of 32 looks, a millisecond apart (`torn.go`). At the worst rate measured, one in twelve, that is never. A true obstacle takes about 40 ms longer to refuse, while the task runs.
+Two exact ways were turned down. To hold the file while it is read delays the task's `close`, and to stop the task is not allowed in a dry run.

@@ -80,28 +80,12 @@ func (k *observerKind) send(s *Source) error {
 
 func (*observerKind) receive(*Standby) error { return nil }
 
-// take looks again at a running process that seems to have an obstacle, since the kernel may have been in the midst of a
-// change. It keeps the last snapshot, and returns the refusal for an obstacle that has been in every one.
+// take keeps the last snapshot that it has needed, and returns the refusal for an obstacle that has been in every one.
 func (o *observation) take(reader *kernelstate.Reader, pid int, frozen bool) error {
-	const looks = 3
-	var lasting []kernelstate.Difference
-	for look := range looks {
-		if err := reader.Retake(pid, &o.snapshot, o.options, kernelstate.Earlier{Snapshot: o.earlier}); err != nil {
-			return refuse("%v", err)
-		}
-		found := slices.Clone(o.snapshot.Obstacles())
-		if frozen {
-			return refuseDifferences(found)
-		}
-		lasting = slices.DeleteFunc(found, func(d kernelstate.Difference) bool {
-			endsAtStop := strings.HasPrefix(d.Member, "pi_") || strings.HasPrefix(d.Member, "futex.pi_") // A thread waits for a futex.
-			return d.Kind == kernelstate.Unreadable || endsAtStop || look > 0 && !slices.Contains(lasting, d)
-		})
-		if len(lasting) == 0 {
-			break
-		}
-	}
-	return refuseDifferences(lasting)
+	return refuseLasting(frozen, func() ([]kernelstate.Difference, error) {
+		err := reader.Retake(pid, &o.snapshot, o.options, kernelstate.Earlier{Snapshot: o.earlier})
+		return o.snapshot.Obstacles(), err
+	})
 }
 
 func (o *observation) keeps(fd int) bool { return slices.Contains(o.kept, fd) }

@@ -1,0 +1,58 @@
+//go:build amd64
+
+package standby
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"perch.example/perch/internal/linux/kernelstate"
+)
+
+// A running task frees and reuses the kernel's structures while a round reads them, so any one reading may be torn. A fault that
+// a round finds therefore refuses the move only if every one of many readings finds it. The freeze reads once, and is strict.
+
+const (
+	// mostLooks is large, since the kernel's allocators reuse memory in the same order each time. So a task that replaces its
+	// descriptors in a loop is read with the very same rubbish again and again, in up to one look of twelve.
+	mostLooks = 32
+	// lookInterval gives a thread that is in the midst of a change the time to finish it.
+	lookInterval = time.Millisecond
+)
+
+// lastingFailure returns nil as soon as look does, and otherwise its last failure.
+func lastingFailure(frozen bool, look func() error) error {
+	for looks := 1; ; looks++ {
+		err := look()
+		if err == nil || frozen || looks == mostLooks {
+			return err
+		}
+		time.Sleep(lookInterval)
+	}
+}
+
+// refuseLasting returns the refusal for the obstacles that every look has found, or the first failure of a look.
+func refuseLasting(frozen bool, look func() ([]kernelstate.Difference, error)) error {
+	var lasting []kernelstate.Difference
+	var failure error
+	refusal := lastingFailure(frozen, func() error {
+		var found []kernelstate.Difference
+		if found, failure = look(); failure != nil {
+			return nil
+		}
+		lasting = slices.DeleteFunc(slices.Clone(found), func(d kernelstate.Difference) bool {
+			return !frozen && endsAtStop(d) || lasting != nil && !slices.Contains(lasting, d)
+		})
+		return refuseDifferences(lasting)
+	})
+	if failure != nil {
+		return refuse("%v", failure)
+	}
+	return refusal
+}
+
+// endsAtStop is true of an obstacle that only a running process has. A thread that waits for a futex has the members named here.
+func endsAtStop(d kernelstate.Difference) bool {
+	return d.Kind == kernelstate.Unreadable || strings.HasPrefix(d.Member, "pi_") || strings.HasPrefix(d.Member, "futex.pi_")
+}
