@@ -14,7 +14,7 @@ import (
 	"perch.example/perch/tests/internal/buglist"
 )
 
-var update = flag.Bool("update", false, "rewrite the known issues of README.md and docs/known-issues.md from open.yaml")
+var update = flag.Bool("update", false, "rewrite the pages that are generated from open.yaml and causes.yaml")
 
 const root = "../.."
 
