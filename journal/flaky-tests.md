@@ -207,9 +207,13 @@ They had 17 failures. Only one came by chance.
 ## TestAProgramMovesUnderItsOwnLimits
 
 Its case of `ulimit -n 64` failed once in CI, with CRIU's `send_fds failed (-109)`. That is `ETOOMANYREFS`. By reading, Linux compares the descriptors that the *user* has in flight, on the whole machine,
-with the sender's limit, and CRIU sends from inside the program. Other jobs are root too. The queue now runs the test with nothing beside it; the test is unchanged.
+with the sender's limit, and CRIU sends from inside the program. Other jobs are root too. The queue ran the test with nothing beside it for a while, which did not help a plain `go test ./...`.
 
 `TestALowLimitOnDescriptorsIsNoBarWhileOthersAreInFlight` then reproduced it, with 24 descriptors in flight and a soft limit of 12. The soft limit is now raised to 16,384 for the dump. A low *hard* limit, as in the first test, can be raised only with `CAP_SYS_RESOURCE`; without it the move may abort, and the program runs on.
+
+The kernel's check leaves four ways out, and a mover without `CAP_SYS_RESOURCE` has none: a higher limit; `CAP_SYS_ADMIN` in the program, which cannot be lent to a process; another real user for it, whose limits CRIU may then not read; or fewer descriptors in flight, which are other people's.
+A second dump in the same freeze would only shorten the odds, as the drain's next try does already. So where the mover cannot raise a hard limit, the case of `ulimit -n 64` runs its program `--privileged`, and a new case of `ulimit -Sn 64` runs it confined.
+With 80 descriptors held in flight, the old case failed and both of these passed. The test no longer needs the machine to itself.
 
 Given all 32 cores, its case of `ulimit -v` failed every time, since `perch run` could not start a thread (`pthread_create failed`). CI had always given it four. In a build with cgo, glibc reserves a stack of 8 MiB and an arena of 64 MiB
 for each thread, and Go starts about one for each core at its first collection. The first idea was to have `perch run` execute itself again with `MALLOC_ARENA_MAX`, as the supervisor was started. That is too late: even `perch version` dies, and it does nothing about stacks, which count against `ulimit -d`.

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/linux/rlimit"
 	"perch.example/perch/tests/internal/binary"
 )
 
@@ -75,12 +76,14 @@ func (m *machine) holdAt(step string) (reached, release func()) {
 	return reached, func() { m.check(os.Remove(held)) }
 }
 
+const asRoot = "--user=root"
+
 // runProgram starts a program with `perch run`, after some commands of the shell. It has a volume, and serves as server does.
-func (m *machine) runProgram(before string) addr.ID {
+func (m *machine) runProgram(before, confinement string) addr.ID {
 	m.run("mkdir", "-p", "/var/lib/data")
 	script := strings.NewReplacer("/data/", "/var/lib/data/", "nc -ll", "busybox nc -ll", "-e sh", "-e busybox sh").Replace(server(7)[2])
 	m.spawn("run.log", "sh", "-c", before+`; exec "$@" </dev/null`, "sh", binary.Path, "run", "--cluster", m.keys, "--namespace-dir", namespaceDir,
-		"--user", "root", "--volume", "/var/lib/data", "--stop-signal", "USR2", "--", "busybox", "sh", "-c", script)
+		confinement, "--volume", "/var/lib/data", "--stop-signal", "USR2", "--", "busybox", "sh", "-c", script)
 	var id addr.ID
 	m.eventually("the program has an address", func() bool {
 		log, _ := os.ReadFile(m.path("run.log"))
@@ -95,7 +98,7 @@ func (m *machine) runProgram(before string) addr.ID {
 
 func startProgram(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 	s := newSite(t, options...)
-	return s, s.a.runProgram(":")
+	return s, s.a.runProgram(":", asRoot)
 }
 
 // A traveller is a task that is moved to and fro, and checked after each try.
@@ -251,10 +254,18 @@ func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*s
 
 func TestAProgramMovesUnderItsOwnLimits(t *testing.T) {
 	t.Parallel()
-	for name, limit := range map[string]string{"address space": "-v 2000000", "data": "-d 250000", "open files": "-n 64", "file size": "-f 16"} {
+	for name, limit := range map[string]string{
+		"address space": "-v 2000000", "data": "-d 250000", "open files": "-n 64", "soft open files": "-Sn 64", "file size": "-f 16",
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			v := newTraveller(s, s.a.runProgram("ulimit "+limit))
+			confinement := asRoot
+			// CRIU sends descriptors from inside the program. Linux forbids that while all of root's processes, other tests
+			// too, have more in flight than the program's limit, unless it has CAP_SYS_ADMIN or the mover can raise the limit.
+			if name == "open files" && !rlimit.MayRaise() {
+				confinement = "--privileged"
+			}
+			v := newTraveller(s, s.a.runProgram("ulimit "+limit, confinement))
 			option := strings.Fields(limit)[0]
 			had := v.sh.ask("$(ulimit " + option + ")")
 			s.equal("its limit", had, strings.Fields(limit)[1])
