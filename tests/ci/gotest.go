@@ -7,13 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/tests/internal/queue"
 )
@@ -34,23 +30,6 @@ type suite struct {
 	timeout time.Duration
 	// strict lets no test skip as root, except those in .ci/may-skip.
 	strict bool
-}
-
-// needWholeMachine lists the tests that other jobs can fail. Linux holds the descriptors that all of a user's processes
-// have in flight against the sender's own limit, and this test's program has a limit of 64.
-var needWholeMachine = []string{"TestAProgramMovesUnderItsOwnLimits"}
-
-// onOneSet keeps a job that has the whole machine to as many cores as any other test has.
-func onOneSet(command []string) []string {
-	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed) // taskset refuses an empty list
-	var cores []string
-	for core := 0; len(cores) < min(queue.CoresPerSet, allowed.Count()); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
-		}
-	}
-	return append([]string{"taskset", "-c", strings.Join(cores, ",")}, command...)
 }
 
 // testByTest lists the packages that are too slow for one job, so that each of their tests is a job.
@@ -154,9 +133,6 @@ func (p *plan) packageJobs(s suite, pkg testPackage, binary string) ([]*queue.Jo
 		job := p.goTestJob(s, pkg, name+":"+test, binary, []string{test})
 		job.Command = append(job.Command, "-test.run=^"+test+"$")
 		job.Need = p.times.need(job.Name, queue.Medium)
-		if slices.Contains(needWholeMachine, test) {
-			job.Need, job.Command = queue.Alone(runtime.NumCPU()), onOneSet(job.Command)
-		}
 		jobs = append(jobs, p.chosen(job)...)
 	}
 	return jobs, nil
