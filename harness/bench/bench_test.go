@@ -199,9 +199,13 @@ func TestSmoke(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Setenv("PATH", t.TempDir()) // tests/containers plays the part that needs tools
 	p := start(t, "demo")
-	if out := p.exits(0); !strings.Contains(out, "200 tasks moved") || !strings.Contains(out, "into the rack") {
-		t.Errorf("the demo does not say what happened:\n%s", out)
+	out := p.exits(0)
+	for _, said := range []string{"200 tasks moved", "into the rack", "Left out: the move of a real server"} {
+		if !strings.Contains(out, said) {
+			t.Errorf("the demo does not say %q:\n%s", said, out)
+		}
 	}
 	p.leavesNothing()
 }

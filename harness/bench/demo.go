@@ -2,7 +2,9 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -19,27 +21,57 @@ var demoScenario []byte
 // DemoCommand returns `perch demo`.
 func DemoCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "demo",
-		Short: "Drain and kill a rack under live streams, on a small local cluster",
-		Args:  cobra.NoArgs,
-		RunE: runE(func(cmd *cobra.Command, _ []string) error {
-			s, err := scenario.Parse(demoScenario)
-			if err != nil {
-				return err
+		Use:   "demo [rack|server]",
+		Short: "Drain and kill a rack under live streams, and then move a real server",
+		Long: "Drain and kill a rack under live streams, on a small local cluster. Then move a real server in a\n" +
+			"container, and show its pause. That needs root, containerd, runc, CRIU and iproute2, and is left out\n" +
+			"if this machine cannot run it. An argument plays only that part.",
+		ValidArgs: []string{"rack", "server"},
+		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
+		RunE: runE(func(cmd *cobra.Command, args []string) error {
+			ctx, out := cmd.Context(), cmd.OutOrStdout()
+			switch {
+			case len(args) == 0:
+				return demoBoth(ctx, out)
+			case args[0] == "rack":
+				return demoRack(ctx, out)
 			}
-			out := cmd.OutOrStdout()
-			_, _ = fmt.Fprint(out, "Every task on rack 1 is about to move while its streams are open, and then the rack's\n"+
-				"hosts are killed. Each node is a process on this machine, with its own sockets.\n\n")
-			report, err := Run(cmd.Context(), s, Options{Progress: out})
-			if err != nil {
-				return err
-			}
-			if !report.OK {
-				return new(outputs).write(out, report)
-			}
-			return writeDemo(out, s, report.Report)
+			return demoServer(ctx, out)
 		}),
 	}
+}
+
+func demoBoth(ctx context.Context, out io.Writer) error {
+	if err := demoRack(ctx, out); err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintln(out)
+	err := demoServer(ctx, out)
+	if errors.Is(err, errBroken) || ctx.Err() != nil {
+		return err
+	}
+	if err != nil {
+		sayLeftOut(out, err)
+	}
+	_, err = fmt.Fprint(out, "\nNext: `perch up` starts a cluster to try by hand, and `perch bench` plays larger scenarios.\n")
+	return err
+}
+
+func demoRack(ctx context.Context, out io.Writer) error {
+	s, err := scenario.Parse(demoScenario)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprint(out, "Every task on rack 1 is about to move while its streams are open, and then the rack's\n"+
+		"hosts are killed. Each node is a process on this machine, with its own sockets.\n\n")
+	report, err := Run(ctx, s, Options{Progress: out})
+	if err != nil {
+		return err
+	}
+	if !report.OK {
+		return new(outputs).write(out, report)
+	}
+	return writeDemo(out, s, report.Report)
 }
 
 func writeDemo(w io.Writer, s *scenario.Scenario, r *judge.Report) error {
@@ -59,7 +91,6 @@ func writeDemo(w io.Writer, s *scenario.Scenario, r *judge.Report) error {
 	}
 	row("no end moved, to compare", r.Quiet)
 	_ = table.Flush() // into memory
-	b.WriteString("\nNext: `perch up` starts a cluster to try by hand, and `perch bench` plays larger scenarios.\n")
 	_, err := w.Write(b.Bytes())
 	return err
 }

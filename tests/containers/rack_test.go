@@ -28,8 +28,8 @@ func rackScenario(fleet, containers string) string {
 		fleet, containers)
 }
 
-// playScenario runs a script that plays rack.yaml into report.json, and fails if anything was lost. $0 is perch.
-func playScenario(t *testing.T, scenario, script string, programs ...string) *bench.Report {
+// prepareBenchmark skips a test that lacks programs, and returns a directory for it.
+func prepareBenchmark(t *testing.T, programs ...string) string {
 	need(t)
 	for _, program := range append(programs, "tc") {
 		if _, err := exec.LookPath(program); err != nil {
@@ -37,15 +37,25 @@ func playScenario(t *testing.T, scenario, script string, programs ...string) *be
 		}
 	}
 	t.Parallel()
-	dir := t.TempDir()
-	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), []byte(scenario), 0o600))
+	return t.TempDir()
+}
+
+// runBenchmark returns the output of a script, in which $0 is perch.
+func runBenchmark(t *testing.T, dir, script string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*hung)
 	defer cancel()
 	// Its disks are in memory, since syncing the images would hold up other tests' stores.
 	cmd := exec.CommandContext(ctx, "unshare", "--mount", "--net", "sh", "-ec",
 		"mkdir disks; mount -t tmpfs tmpfs disks; export TMPDIR=$PWD/disks\n"+script, binary.Path)
 	cmd.Dir, cmd.Cancel = dir, func() error { return cmd.Process.Signal(os.Interrupt) }
-	out, failure := cmd.CombinedOutput()
+	return cmd.CombinedOutput()
+}
+
+// playScenario runs a script that plays rack.yaml into report.json, and fails if anything was lost. $0 is perch.
+func playScenario(t *testing.T, scenario, script string, programs ...string) *bench.Report {
+	dir := prepareBenchmark(t, programs...)
+	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), []byte(scenario), 0o600))
+	out, failure := runBenchmark(t, dir, script)
 	text, _ := os.ReadFile(filepath.Join(dir, "report.json"))
 	var r bench.Report
 	if err := json.Unmarshal(text, &r); err != nil {
@@ -57,6 +67,16 @@ func playScenario(t *testing.T, scenario, script string, programs ...string) *be
 	}
 	t.Logf("%s", out)
 	return &r
+}
+
+// The exit code is left out, since it is 1 after a long stall, which a busy machine may cause.
+func TestTheDemoMovesARealServer(t *testing.T) {
+	out, _ := runBenchmark(t, prepareBenchmark(t, "redis-server", "bridge"), `"$0" demo server || :; echo "left on disk: [$(ls -A disks)]"`)
+	for _, said := range []string{"redis moved from host-0 to host-1", "every value read back right", "its pause", "left on disk: []"} {
+		if !strings.Contains(string(out), said) {
+			t.Fatalf("the demo does not say %q:\n%s", said, out)
+		}
+	}
 }
 
 // The images of the JVM and Node would take longer to install than all the rest.

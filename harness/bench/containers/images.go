@@ -120,13 +120,25 @@ func makeImage(ctx context.Context, name scenario.Program) (_ *image, err error)
 	return &image{Executable: files[0], Layer: layer}, err
 }
 
+// imageTools has the command that must be installed for each program's image to be made.
+var imageTools = map[scenario.Program]string{
+	scenario.Redis: "redis-server", scenario.DurableRedis: "redis-server", scenario.Memcached: "memcached",
+	scenario.JVM: "javac", scenario.NodeJS: "node", scenario.SQLite: "python3",
+}
+
+// InstalledProgram returns a server of which this machine can quickly make an image.
+func InstalledProgram() (scenario.Program, error) {
+	for _, name := range []scenario.Program{scenario.Redis, scenario.Memcached} {
+		if _, err := exec.LookPath(imageTools[name]); err == nil {
+			return name, nil
+		}
+	}
+	return "", errors.New("PATH has neither redis-server nor memcached")
+}
+
 // programFiles returns those that a program needs, with its executable first. own has our own servers, and may get more files.
 func programFiles(ctx context.Context, name scenario.Program, own string) ([]string, error) {
-	tool := map[scenario.Program]string{
-		scenario.Redis: "redis-server", scenario.DurableRedis: "redis-server", scenario.Memcached: "memcached",
-		scenario.JVM: "javac", scenario.NodeJS: "node", scenario.SQLite: "python3",
-	}[name]
-	path, err := exec.LookPath(tool)
+	path, err := exec.LookPath(imageTools[name])
 	if err != nil {
 		return nil, err
 	}

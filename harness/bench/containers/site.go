@@ -172,18 +172,33 @@ func (s *site) accept(given setup) (err error) {
 	return nil
 }
 
-func (s *site) findTools() (err error) {
+// CheckTools fails unless this process has the rights and the programs to run containers.
+func CheckTools() error {
 	if os.Geteuid() != 0 {
 		return errors.New("containers need root")
+	}
+	if _, err := usePack(); err != nil {
+		return err
+	}
+	var missing []string
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil {
+			missing = append(missing, tool)
+		}
+	}
+	if missing != nil {
+		return fmt.Errorf("PATH lacks %s; install those, or run the perch of a directory from perch bench pack", strings.Join(missing, ", "))
+	}
+	return nil
+}
+
+func (s *site) findTools() error {
+	if err := CheckTools(); err != nil {
+		return err
 	}
 	pack, err := usePack()
 	if err != nil {
 		return err
-	}
-	for _, tool := range tools {
-		if _, err := exec.LookPath(tool); err != nil {
-			return fmt.Errorf("%w; install it, or run the perch of a directory from perch bench pack", err)
-		}
 	}
 	switch {
 	case s.Release != "":
