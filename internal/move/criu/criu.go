@@ -1,11 +1,3 @@
-// Package criu checkpoints and restores the processes of one task with CRIU. It runs in a mover, which is no process of the task's.
-//
-// Both kinds of workload keep to the same recipe. CRIU runs inside the task's network namespace, so it has none to
-// dump. It locks no traffic and skips connections that have not been accepted, since the agents hold and carry those.
-// What CRIU would then drop without a word is either carried beside its images, or refused.
-// The processes are stopped throughout a dump, and an abort undoes from notes whatever CRIU has left in them.
-//
-// [Pipeline] lists the steps of a move, and checks.go what it refuses.
 package criu
 
 import (

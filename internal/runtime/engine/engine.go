@@ -1,4 +1,5 @@
 // Package engine makes a moved container an ordinary one of the target's runtime, and removes it from the source's.
+// Here an engine is containerd, Podman or kubelet. The engines that carry processes are in packages standby and criu.
 //
 // Its [Mover] runs in the agent, around the mover that carries processes and files. Before the freeze it copies the
 // runtime's records of all the containers in the task's network namespace. The target's runtime creates them, with
