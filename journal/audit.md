@@ -1,7 +1,7 @@
 # The audit
 
 The simulation and `perch bench` were written alongside the product, and could share its mistakes. So
-[the audit](../docs/reference/testing.md#audit) was written by a model that had read only the project's brief, the docs and the public
+[the audit](../docs/reference/testing.md#audit) was written by a model that had read only the project's requirements, the docs and the public
 packages' comments. The code was read afterwards, for the last two sections. A second model, which never read the
 product's code, later [narrowed its excuses](#the-audit-excused-too-much) and repeated the runs.
 
@@ -557,11 +557,11 @@ Fresh seeds on 8-core AMD EPYC virtual machines, with Linux 7.3 and BBR. The eig
 
 ## Gateways and names
 
-A model that wrote none of the product listed the promises from the brief and the manual. It wrote the checks first, and read the product's code only to plant bugs and to explain failures.
+A model that wrote none of the product listed the promises from the requirements and the manual. It wrote the checks first, and read the product's code only to plant bugs and to explain failures.
 
 | Promise | Had it a check? | Now |
 |---|---|---|
-| The brief's five, on streams and on the kernel's TCP and UDP, and with starved hosts | Yes | |
+| The five main ones, on streams and on the kernel's TCP and UDP, and with starved hosts | Yes | |
 | Outside connections last through moves, drains and a gateway's death; nobody gets another's traffic | No | Eight outsiders run the tasks' own probe, as clients and servers, so the checks of order, addressee and time apply to them. |
 | Only the prefixes pass | No | A ninth outsider, beyond the prefix, sends datagrams and is sent them. |
 | A name is unique, lasts through moves and loss, and is freed by deletion; DNS works without a majority | No | Every answer is compared with the store's history. Names change hands 2.5 times a second, or a stale table would look right. |

@@ -16,7 +16,7 @@ CI takes those that held every time, took at most 12 s, and print no duration or
 
 **What is not proved.** The audit under CRIU takes about six cores, and its deadlines break on fewer. Its exit code 2, for a starved or incomplete run, is only reported.
 
-**Two faults of the judge.** A second submission also passed once and then failed, in the audit under CRIU. This time the record was kept, and it explained an earlier failure too.
+**Two faults of the judge.** A second build also passed once and then failed, in the audit under CRIU. This time the record was kept, and it explained an earlier failure too.
 
 | What broke | Cause |
 |---|---|

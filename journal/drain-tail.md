@@ -43,7 +43,7 @@ The second socket was a prototype on `SO_REUSEPORT` with a filter. For bulletins
 wake-ups with no new code. For acknowledgements it needs a new datagram type, and reading them late would inflate the
 round trip that sets the retransmission timer. Its 15% of CPU did not pay for that.
 
-A second sitting came after hosts had begun to [subscribe](../docs/design.md#bulletins), and routers and replicas to use less CPU:
+A second sitting came after hosts had begun to [subscribe](../docs/reference/protocols.md#bulletins), and routers and replicas to use less CPU:
 
 | Option | Stall on 16 cores | |
 |---|---|---|

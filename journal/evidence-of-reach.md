@@ -26,7 +26,7 @@ fails without it, all but the last in `harness/sim/resend_test.go`. The seeds th
 **That the first needed a new wire format.** We had written that only a pong that echoes its ping could cure it. But an echo would still not show that
 the router forwards, and a redirect does. Going by redirects also covers a router that answers pings and drops packets, which needs no replay at all.
 The price is paid under overload, when routers shed redirects. So a host sends only 8 such copies a second, beside 512 hedges. At first they
-shared the roll call for silent routers, and a reviewer showed that this doubled the time to get past dead ones.
+shared the roll call for silent routers, and a review showed that this doubled the time to get past dead ones.
 
 **That the fourth took pings between all busy peers.** The deaf side already knows, because it has found the other silent. It only has to say so, as
 a BFD session does with its state field. Earlier releases ignore an unknown flag, so they interoperate and just keep the old weakness.

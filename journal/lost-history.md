@@ -113,7 +113,7 @@ and tasks exist. Only then does each host give up the moves that it has not rele
 A host that is silent for 3 s holds up only its own tasks. They stay mapped where a router last had them, and cannot be moved or deleted
 until it answers. If the backup lacks that host, its rack is unknown, so only drains that name their hosts are taken. [A later fix](bugs/one-silent-host-stops-a-census.md) narrowed when the whole store waits instead.
 
-[Operations](../docs/reference/operations.md#the-census) says what becomes of each task and host. The counters leap past the highest that any node in reach remembers:
+[Operations](../docs/reference/operations.md#after-lost-history) says what becomes of each task and host. The counters leap past the highest that any node in reach remembers:
 
 | Counter | Goes on from |
 |---|---|

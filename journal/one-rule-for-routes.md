@@ -4,7 +4,7 @@
 a mechanism: watches, four standings, spares, hedges, a roll call, leads and twins, with 27 constants. They also repeated packets with no fault at all.
 A one-way flow was doubled during a move (60 sent, 120 delivered), and so was a first packet that drew no reply.
 
-**Choice.** Three rules, in [the design](../docs/design.md#routes): only an echo is evidence, a packet goes to every newer place, and only its origin
+**Choice.** Three rules, in [the design](../docs/reference/protocols.md#routes): only an echo is evidence, a packet goes to every newer place, and only its origin
 retries. A task drops repeats, so no rule has to avoid a copy. This replaces what [spares](spares.md) and [evidence of reach](evidence-of-reach.md) describe.
 
 ## Echoes

@@ -35,7 +35,7 @@ Unless a column says otherwise, each host has two streams, and ordinary traffic 
 
 ## The rule
 
-[The design](../docs/design.md#routes) has it. It is Karn's: a timeout that proves wrong lengthens the next packet's, until a clean sample comes. It replaces the dearer copies.
+[The design](../docs/reference/protocols.md#routes) has it. It is Karn's: a timeout that proves wrong lengthens the next packet's, until a clean sample comes. It replaces the dearer copies.
 
 | Design that lost | Why |
 |---|---|

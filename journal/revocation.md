@@ -1,6 +1,6 @@
 # Revoking one machine
 
-**The problem.** In an operator's trial, a retired machine was started again with its old files. It rejoined, and the next drain sent it a customer's memory.
+**The problem.** In a trial of everyday operations, a retired machine was started again with its old files. It rejoined, and the next drain sent it a customer's memory.
 All hosts shared one certificate and one datagram key, so shutting one out took three rounds of copying files to 40,000 machines.
 
 Only the chosen design was built. The others were argued, and a restore decided most of them: it takes the store back while the fleet stays ahead.

@@ -59,7 +59,7 @@ An idle process costs about 1 ms of processor time for both ends (`BenchmarkTree
 
 ## Random moves under random kills
 
-`TestRandomMovesOfATreeUnderRandomKillsLoseNothing` moves `testdata/family.c`, which forks for each connection and runs pipelines all the time. It drives the engine and its movers, without agents or a store. Issue 69 asks for 1,000 moves. They were run in shards, four at a time, and **not as one chain**.
+`TestRandomMovesOfATreeUnderRandomKillsLoseNothing` moves `testdata/family.c`, which forks for each connection and runs pipelines all the time. It drives the engine and its movers, without agents or a store. The aim was 1,000 moves. They were run in shards, four at a time, and **not as one chain**.
 
 | Seeds | Commits | Kills | Connections | Result |
 |---|---|---|---|---|

@@ -5,7 +5,7 @@ These figures are of builds up to `686155f`, and "current" means that release. [
 Runs of the whole fleet: 40,000 real host agents in 400 processes, each with its own socket and 5,000 cached
 addresses, and 2 million tasks, 5 replicas and 16 routers, with the product's defaults. Nothing is extrapolated. Each column is one run of
 [`perch bench`](../docs/reference/testing.md#benchmark), and [scenarios](../docs/reference/testing.md#what-is-measured) defines the measures. The clock starts once the hosts have
-[subscribed](../docs/design.md#bulletins), apart from up to 0.7% of them; the herd of routers shows a fleet that has not. Every run exited 0 unless it says otherwise.
+[subscribed](../docs/reference/protocols.md#bulletins), apart from up to 0.7% of them; the herd of routers shows a fleet that has not. Every run exited 0 unless it says otherwise.
 
 | Run | Target | Result |
 |---|---|---|

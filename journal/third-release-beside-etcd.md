@@ -44,7 +44,7 @@ if a host takes in a wrong place or version, an identifier is given twice, or th
 
 3,000 changes are due over 3 s, 100 at a time, and about 100 hosts have each task cached. A change is timed from when
 it was due until the last of them has the committed mapping. A Perch sender reaches the new host earlier than that,
-since it is told when the move [begins](../docs/design.md#routers).
+since it is told when the move [begins](../docs/reference/protocols.md#routers).
 
 | hosts | system | p99, ms | CPU s | largest server, MiB | hosts ready in |
 |---|---|---|---|---|---|
@@ -57,13 +57,13 @@ since it is told when the move [begins](../docs/design.md#routers).
 | 40,000 | Perch | 98 (94 to 123) | 57 (55 to 61) | 186 | 24 s |
 | | etcd, everything | 13,893, and requests timed out | 416 | 2,230 | 5.6 s |
 
-A Perch host is ready once it has filled its cache and [subscribed](../docs/design.md#routers). Watching each key was not run
+A Perch host is ready once it has filled its cache and [subscribed](../docs/reference/protocols.md#routers). Watching each key was not run
 at 40,000 hosts: at the size seen for 10,000, five members would need about 135 GiB.
 
 A move is two commits, each followed by bulletins. With almost none to send (`-peers 20`), 1,000 hosts take 22 ms and 5.8 CPU s,
 so the first target is out of this design's reach.
 
-When changes never pause, Perch treats them as a drain, and each takes two [laps](../docs/design.md#routers) of 60 ms. Senders
+When changes never pause, Perch treats them as a drain, and each takes two [laps](../docs/reference/protocols.md#routers) of 60 ms. Senders
 follow the task throughout. At 1,000 hosts, with etcd's watching everything:
 
 | changes due together (`-burst`) | Perch p99, CPU | etcd p99, CPU |

@@ -14,7 +14,7 @@ go run ./harness/judge/pool 75*.json     # several seeds together
 ```
 
 Every node is a process on loopback, with real sockets, encryption and fsync, and every host has
-[subscribed](../docs/design.md#bulletins) before the clock starts. No seed on this page was used in tuning.
+[subscribed](../docs/reference/protocols.md#bulletins) before the clock starts. No seed on this page was used in tuning.
 The floor is the same traffic with `--no-events`. Builds alternate, each under its own harness.
 
 There were two kinds of machine, both AMD EPYC virtual machines of 32 cores. The *busy* ones ran nothing else, but shared their
@@ -73,7 +73,7 @@ on the quiet machine, on seeds from 7201. Every run exited 0.
 | `rack-drain` | 10 ms, and a twentieth of `baseline`; then three times the floor | Above | Met beside `baseline`, at a 24th of it when pooled. **Missed** in 5 of the 40 runs of `13a9a3e`, and in two of its four sets when pooled. |
 | `rack-crash` | 25 ms; drained in 2 s | 2.4 in the median run, 3.1 at worst | Met. Drained in 1.3 s. |
 | `failover` | 50 ms; commits within 500 ms of the leader's death | 5.7, and 6.7 at worst | Met. Commits paused for 293 to 354 ms. |
-| `long-freeze` | 25 ms on top of the freeze | 29, 15, 17; the second release 38, 17, 17 | **Missed in one run of three**; an older build on a busy machine gave 34 to 412. The rack's most popular task resumes with some 12,000 messages waiting, and handles them on one core. Held packets are [bounded](../docs/design.md#moves). |
+| `long-freeze` | 25 ms on top of the freeze | 29, 15, 17; the second release 38, 17, 17 | **Missed in one run of three**; an older build on a busy machine gave 34 to 412. The rack's most popular task resumes with some 12,000 messages waiting, and handles them on one core. Held packets are [bounded](../docs/reference/protocols.md#handoffs). |
 | `large-state` | none | 15, 8.3, 14; the second release 22 | Drained in 3.2 to 3.4 s. On a busy machine `645554e` gave 17 and 25 ms, and the second release 2.5 and 3.4 s. |
 | `hot-task` | 25 ms | 0.7, 4.4, 2.6 | Met |
 | `ten-racks` | 50 ms; no store requests from the streams | 0.6, 0.7 | Met. The store's peak was 21 requests a second, and hosts never call it after they register. The drains take 12.3 s. |
@@ -84,7 +84,7 @@ on the quiet machine, on seeds from 7201. Every run exited 0.
 | From a host's last commit until it is safe to switch off | At most 0.3 s, and 1.22 s if the host is already dead |
 | Packets by way of a router | At most 0.26% |
 | The busiest router's peak | 800 to 5,700 packets a second |
-| A move's median commit in a drain | 63 ms at 960 hosts, most of it the wait for a lap of [bulletins](../docs/design.md#bulletins) |
+| A move's median commit in a drain | 63 ms at 960 hosts, most of it the wait for a lap of [bulletins](../docs/reference/protocols.md#bulletins) |
 
 A machine that is short of CPU breaks the 2 s bound. While a hypervisor withheld about a third of the machine's time,
 `large-state` and `rack-crash` **exited 1** at `645554e`, with p99 stalls of 12 and 3 s. The second release failed then too.

@@ -52,7 +52,7 @@ Run 3 was a fault of the product, not of the machine. Once routers were slow for
 
 A router finished a lap in 125 ms however many hosts it has, so a drain woke 40,000 hosts 320,000 times a second. On
 40,000 machines that is nothing. On one it added 70% to the hosts' CPU (the table above), so a crowded run spread each
-lap over 1 s, and commits waited out their 300 ms for the announcement. [Subscriptions](../docs/design.md#bulletins)
+lap over 1 s, and commits waited out their 300 ms for the announcement. [Subscriptions](../docs/reference/protocols.md#bulletins)
 made that needless: with the default laps, the median commit on one machine is now 18 to 41 ms in place of 334 ms.
 
 ## Spinning servers

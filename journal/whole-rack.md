@@ -55,7 +55,7 @@ Where a freeze's time went, in ms from its start at each host:
 **`whole-rack-failures`, seed 9202, did not end.** It was stopped 180 s into its drain, with 57 of 60 sources safe and nothing checked, because [twelve targets had been given most of the tasks](bugs/targets-take-uneven-shares.md).
 The floor's run failed in its set-up, on [a lost reply](bugs/last-message-lost-at-a-close.md).
 
-Comparing 135 clocks in turn took 20 s, twice a run, and the last machine heard of the traffic's start up to 0.5 s late. Both are mended. This round took 165 core-hours, of which 63 went before the first run.
+Comparing 135 clocks in turn took 20 s, twice a run, and the last machine heard of the traffic's start up to 0.5 s late. Both are mended. These runs took 165 core-hours, of which 63 went before the first run.
 
 ## Second round, at 7b7fe667
 

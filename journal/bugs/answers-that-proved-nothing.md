@@ -1,6 +1,6 @@
 # Four answers meant less than the docs said
 
-**Found by** a review of the release's code, with a failing test for each. They had been fixed since; this round read the code against them, and ran the tests.
+**Found by** a review of the release's code, with a failing test for each. They had been fixed since; the code was later read against them, and the tests run.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

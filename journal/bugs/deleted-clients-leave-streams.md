@@ -1,6 +1,6 @@
 # Deleted clients left their streams behind
 
-**Found by** a review of the release's code, with a failing test. It had been fixed since; this round read the code, and ran the tests.
+**Found by** a review of the release's code, with a failing test. It had been fixed since; the code was later read again, and the tests run.
 
 **How it showed.** A server kept the streams of deleted clients, and at 131,072 refused everyone.
 

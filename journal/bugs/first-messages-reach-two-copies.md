@@ -1,6 +1,6 @@
 # A stream's first messages could reach two copies
 
-**Found by** a reading of the release's promises, where it was an admitted exception. It had been fixed since; this round read the code, and ran the tests.
+**Found by** a reading of the release's promises, where it was an admitted exception. It had been fixed since; the code was later read again, and the tests run.
 
 **Cause.** Data rode with the opening, which the dialer repeated to whichever copy was there.
 

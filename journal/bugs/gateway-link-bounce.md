@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and connectors (`gateway-link-bounce`).
 
-**Cause.** Linux removes a device's routes and IPv6 addresses when it goes down. The gateway added them once. [Tasks' devices](link-bounce.md) had the same mistake.
+**Cause.** Linux removes a device's routes and IPv6 addresses when it goes down. The gateway added them once. [Tasks' devices](link-bounce-loses-the-address.md) had the same mistake.
 
 **Fix.** Twice a second the gateway adds what is missing. It leaves a device that is down alone, and is not ready meanwhile. A subscription to links would have missed a route that was flushed.
 

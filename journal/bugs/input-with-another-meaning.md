@@ -1,6 +1,6 @@
 # Input was taken in another meaning, or in silence
 
-**Found by** reviews and independent tests of the release. These had been fixed since. This round tried each on the programs, but for the move program and the backup, whose tests it ran.
+**Found by** reviews and independent tests of the release. These had been fixed since. Each was later tried on the programs, but for the move program and the backup, whose tests were run.
 
 | How it showed | Cause | Now | Test |
 |---|---|---|---|

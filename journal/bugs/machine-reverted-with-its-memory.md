@@ -27,5 +27,5 @@ They now ignore each other.
 **Cost.** Two lists in reports, and a byte in `Orders`.
 
 **What was thought incurable,** until [uptimes](../reverted-replicas.md) told the two runs apart. Take replicas A, B and C. In one run C is down, A and B commit, B is reverted, A stops, and C returns. In another, B was merely paused and A committed nothing. B and C have
-the same bytes and hear the same messages in both. The brief requires them to serve in the second, so they serve in the first, until something that knows better is heard: A, a router or a host.
+the same bytes and hear the same messages in both. The promises require them to serve in the second, so they serve in the first, until something that knows better is heard: A, a router or a host.
 The same holds for more than `f` old disks after a reboot. The fork is seen only while one of the two still has the other's last applied index in its log, which is at least 4 MiB of entries.

@@ -26,7 +26,7 @@ That second run exists only because a source may thaw without asking. So there i
 - Once the last byte of state has left, the source thaws only when the target has refused, or the store has saved a cancellation.
 - A target that has the whole state runs it if the source is gone and nothing was cancelled.
 
-It gives up a promise of the brief, that existing mappings keep forwarding without a majority. If the target dies while the store has none, a task on a sound
+It gives up the promise that existing mappings keep forwarding without a majority. If the target dies while the store has none, a task on a sound
 host would stay frozen until the majority returned. No design has both, by the two runs above: whatever lets that source thaw is unseen by the target.
 It would also gain little. A source that dies just before its last byte has left still loses the task, as it loses every task that is not moving.
 The loss would end one restore sooner, in a life of hours on that host.

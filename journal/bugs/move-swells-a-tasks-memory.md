@@ -1,6 +1,6 @@
 # A move made a task larger, and its limit then killed it
 
-**Found by** an operator's trial of real programs, and a trial on a stock Debian.
+**Found by** a trial of real programs, and a trial on a stock Debian.
 
 | How it showed | Before | After one move |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A running majority that elects nobody
 
-**Found by** a review of the documents against the brief, on the third release.
+**Found by** a review of the documents against the requirements, on the third release.
 
 **How it showed.** A leader's death in a change of members could leave no leader. With three replicas, one dead and one that had merely rebooted stop the store.
 
@@ -8,7 +8,7 @@
 needs a majority of the old members as well as of the new, or the two sets could each elect a leader.
 
 **One dead and one rebooted cannot be cured if they come together.** With a second between them, [a pin](../pinned-majority.md) now cures it. Take replicas A, B and C, of which A is dead, B has rebooted, and C runs on. In one run B's disk is sound. In another, C was cut off, A and B committed
-something, and B came back with a copy of its disk from before that. That is one bad disk, which the brief allows. B and C have the same bytes and hear the same messages in both runs, even if C was the
+something, and B came back with a copy of its disk from before that. That is one bad disk, which the promises allow. B and C have the same bytes and hear the same messages in both runs, even if C was the
 leader, since it cannot tell a silent A and B from a cut. If they served in the first run they would serve in the second, without a confirmed commit. Routers do not help: the caller may have been answered before any heard of it.
 
 So the store waits, and says for what. Starting an empty replica at A's address leaves two disks to go by, and the store then starts by itself; so does a vouch. Five replicas bear one dead and one rebooted with no operator.

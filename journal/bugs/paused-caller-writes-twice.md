@@ -1,6 +1,6 @@
 # A caller that was paused for 11 minutes wrote twice
 
-**Found by** a review of the release's store, and seen with real processes. It had been fixed since; this round read the code, and ran the tests and the reproduction.
+**Found by** a review of the release's store, and seen with real processes. It had been fixed since; the code was later read again, and the tests and the reproduction run.
 
 **How it showed.** A paused `perch drain` woke, and drained its rack again. One call to create 100 tasks made 200.
 

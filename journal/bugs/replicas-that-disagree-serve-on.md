@@ -1,6 +1,6 @@
 # Replicas that disagreed went on serving
 
-**Found by** a review of the documents against the brief: the third release admitted it.
+**Found by** a review of the documents against the requirements: the third release admitted it.
 
 **How it showed.** With one replica of three down and the other two at different digests, both served. A test with a planted difference showed it.
 

@@ -1,6 +1,6 @@
 # A socket option that a restore could not set aborted every move
 
-**How we knew.** An operator's trial found that MinIO never moved. Its dry run said live, and each try froze it and aborted (`fast-open-option-aborts-every-move`).
+**How we knew.** A trial of real programs found that MinIO never moved. Its dry run said live, and each try froze it and aborted (`fast-open-option-aborts-every-move`).
 
 **Cause.** Perch sets the options that CRIU omits after the restore. Linux takes `TCP_FASTOPEN_CONNECT` only before `listen`, which CRIU has called by then.
 Nothing had ever set each option in each state, nor tried one before the freeze, nor read one back.
