@@ -103,7 +103,7 @@ and a sender that still misses it retries through a router. After all routers re
 
 ## Measured
 
-Twelve virtual machines have 8 EPYC cores each, joined by tunnels at MTU 1500. Four share the replicas and routers, and eight have the hosts. With 5,000 hosts each they are [crowded](../docs/reference/testing.md#a-crowded-machine), and
+Twelve virtual machines have 8 EPYC cores each, joined by tunnels at MTU 1500. Four share the replicas and routers, and eight have the hosts. With 5,000 hosts each they are [crowded](../docs/reference/benchmark.md#a-crowded-machine), and
 `evacuate.yaml` with no events has a p99 of 17 ms, or 27 for new streams. The hypervisor withheld up to 1.2 cores from some machine in each run. The build is c12278e; a star marks that with the change of 596e687.
 Scenarios ran in full unless a row says otherwise, `kestrel.yaml` without `over`. Every promise held, except where a stall of over 2 s is shown.
 

@@ -3,7 +3,7 @@
 This was the page of figures halfway through the work on real containers and busy hosts. [Today's](../docs/performance.md) replace it.
 
 The number that matters is the p99 stall of the worst stream group while a rack is drained and switched off.
-[Scenarios](../docs/reference/testing.md#what-is-measured) defines it. The [journal](third-release-figures.md) has the figures of earlier builds.
+[Scenarios](../docs/reference/benchmark.md#what-is-measured) defines it. The [journal](third-release-figures.md) has the figures of earlier builds.
 
 Most targets below are missed. Every run is given, and every promise held in it unless its row says otherwise.
 

@@ -148,3 +148,22 @@ and would miss a move that commits after the target has died. So a whole arrival
 ## Layers
 
 A layer is listed by its upper directory, but read and written through the mounted overlay. Whiteouts, redirects and metadata-only copies then need no common format, and the machines' options may differ.
+
+## Stalls by the size of the files, under CRIU
+
+The manual had these figures before the standby existed. They have not been measured again.
+
+These are the median stalls of four moves of a small redis under containerd, between machines that share three busy cores and one ext4 disk:
+
+| Its files | In a volume | In a tmpfs |
+|---|---|---|
+| None | 109 ms | 109 ms |
+| 1 GiB, idle | 116 ms | 124 ms |
+| 1 GiB, being written | 134 ms | 137 ms |
+| 10,000 small files | 124 ms | 116 ms |
+
+In a busier hour, eight moves gave 88 ms with no files, and in a tmpfs 144 ms for the written GiB and 123 ms for the small files.
+
+```sh
+sudo go test ./tests/containers -run '^$' -bench Files -benchtime 4x
+```

@@ -62,3 +62,14 @@ These ran on one machine, between two agents with separate directories, so that 
 | `ptp`, none open | It moved in 169 ms, and the next dial gave "network is unreachable". |
 | TAYGA 0.9.2 behind a gateway | One connection lasted through three moves, with 513 echoes and a longest stall of 67 ms. |
 | 464XLAT, with a second TAYGA in the task | Not tried. It wants a second IPv6 address and a device that no mover carries. |
+
+## Pods' stalls under CRIU
+
+The manual had these figures before the standby and a host's schedule existed. They have not been measured again in this form.
+
+A stall is a client's longest wait in one move. These ran on 32 cores of an AMD EPYC, with the nodes' files in memory. No write was lost, and no connection broke or was refused.
+
+| `tests/kubernetes/run` | Work | Result |
+|---|---|---|
+| `large 1024 6` | Six drains of a pod with two containers and 1 GiB | In three runs, median stalls of 170 to 199 ms, and at worst 194 to 249 |
+| `many 100` | One drain of 100 small pods, each behind a Service | 51 and 56 s, with p99 stalls of 200 and 269 ms. A third run, with 40% of its processor time stolen, did not finish in the time allowed. |

@@ -4,7 +4,7 @@ These figures are of builds up to `686155f`, and "current" means that release. [
 
 Runs of the whole fleet: 40,000 real host agents in 400 processes, each with its own socket and 5,000 cached
 addresses, and 2 million tasks, 5 replicas and 16 routers, with the product's defaults. Nothing is extrapolated. Each column is one run of
-[`perch bench`](../docs/reference/testing.md#benchmark), and [scenarios](../docs/reference/testing.md#what-is-measured) defines the measures. The clock starts once the hosts have
+[`perch bench`](../docs/reference/benchmark.md), and [scenarios](../docs/reference/benchmark.md#what-is-measured) defines the measures. The clock starts once the hosts have
 [subscribed](../docs/reference/protocols.md#bulletins), apart from up to 0.7% of them; the herd of routers shows a fleet that has not. Every run exited 0 unless it says otherwise.
 
 | Run | Target | Result |
@@ -20,7 +20,7 @@ addresses, and 2 million tasks, 5 replicas and 16 routers, with the product's de
 ## One machine
 
 `perch bench scenarios/kestrel.yaml --seed N`, at c9eb9f4, on an otherwise idle virtual machine with 32 AMD EPYC cores. It needs no root.
-The machine is [crowded](../docs/reference/testing.md#a-crowded-machine), so host processes are served in rounds at least 4 ms apart. That is why a quiet round trip takes 8 ms.
+The machine is [crowded](../docs/reference/benchmark.md#a-crowded-machine), so host processes are served in rounds at least 4 ms apart. That is why a quiet round trip takes 8 ms.
 
 | | seed 7201 | seed 7202 |
 |---|---|---|

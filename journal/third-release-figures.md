@@ -3,7 +3,7 @@
 These figures are of builds up to `686155f`, and "now" means that release. [Performance](../docs/performance.md) has today's.
 
 The number that matters is the p99 stall of the worst stream group while a rack is drained and switched off.
-[Scenarios](../docs/reference/testing.md#what-is-measured) defines it. This page covers fleets of up to 10,000 hosts; [scale](third-release-at-scale.md)
+[Scenarios](../docs/reference/benchmark.md#what-is-measured) defines it. This page covers fleets of up to 10,000 hosts; [scale](third-release-at-scale.md)
 has 40,000 and more, and [peers](third-release-beside-etcd.md) compares Perch with etcd.
 
 ## Method
@@ -59,7 +59,7 @@ worst group's p99 as the median (worst; pooled):
 | Busy, with up to 310 CPU s withheld from a drain and its floor | `c9eb9f4`, five | 5.1 (32) | | 4.4 (39) |
 
 So the drain is close to its floor on both, and better than the second release only in a busy machine's tail. Part of that
-is the harness, which now tears down dead hosts [one at a time](../docs/reference/testing.md#benchmark). The plot is of the second release on a Xeon.
+is the harness, which now tears down dead hosts [one at a time](../docs/reference/benchmark.md). The plot is of the second release on a Xeon.
 
 ![Delay over time in a drain](drain.svg)
 
