@@ -267,3 +267,19 @@ An obstacle had to be in three looks in a row, on the guess that rubbish differs
 
 An obstacle must now be in each of 32 looks, a millisecond apart (`torn.go`). At the worst rate measured, one in twelve, that is never. A true obstacle takes about 40 ms longer to refuse, while the task runs.
 Two exact ways were turned down. To hold the file while it is read delays the task's `close`, and to stop the task is not allowed in a dry run.
+
+## Other reads of a running task that were taken as fact
+
+After that failure we went through every read that a standby's round makes, and wrote `restless.c` to tear each. It changes one kind of state as fast as it can. Each cause below refused or aborted a move, and none lost anything, since the freeze's comparison stood behind them all.
+
+| Sighting | Cause | Fix | Moves that failed, before and after |
+|---|---|---|---|
+| A copy "had another file for a pipe", or a pipe had "an end outside the task" | A round matched its snapshot to its records by the file's address, which the kernel gives to the next file at once. The standby got an epoll set under a pipe's version. If the freeze found an equal pipe there, it took that for unchanged. | They must also agree on the inode and the operations. | With the next row, 6 of 31, and 0 of 102 |
+| `epoll_ctl` failed in the standby | The same, or two sets were read as watching one another. | A watch on a set waits for the freeze. | |
+| `nonagle` differed | An option was set between the snapshot and the record, and unset before the next snapshot. A server that corks its replies does that. | Each round and the freeze compare the record with what the copy was made from. | 36 of 75, and 0 of 103 |
+| "no path leads to", or "this host has no" a mapped file | Another file had been mapped at the address, and its name or header was kept for the first. | The path must lead to the record's file, or the area waits for the next round. | 11 of 62, and 0 of 89 |
+| A move hung for 10 s | A freed tree of watches had a cycle, and the walk went round it two million times. | Walks of trees and lists notice a cycle. | It took 54% of the processor time of 65 moves. |
+| A thread's `exit_code` differed | The throttle's stop sets it for a moment, and two rounds in a row met that. | It is compared only in the freeze. | 1 of 39, and 0 of 397 |
+| None, by reading | Two listeners of one port in one list; a window and a sequence number of different moments; an rseq area that is half registered, or in two threads; a ring that is closed as it is read; a directory that is changed twice. | Each waits for a later round, or is read again. | |
+
+One case is left. An idle connection's options are checked only in the rounds, since to read ten thousand again would lengthen the freeze. A task that toggles one without sending anything, and is caught wrongly in every round, is refused in the freeze.

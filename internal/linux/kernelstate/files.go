@@ -13,6 +13,9 @@ type File struct {
 	CloseOnExec bool
 	// Flags are those that its version has, which a running process may since have changed and changed back.
 	Flags uint64
+	// Operations and Inode are the kernel's addresses, as of that version too. They tell the file from another that has had
+	// its Address since.
+	Operations, Inode uint64
 
 	entry          int
 	isGiven, isTCP bool

@@ -18,7 +18,7 @@ type plan struct {
 		owned                                [len(ownedMembers)]place
 	}
 	vma  struct{ start, end, flags, file place }
-	file struct{ inode, private, flags, mode, sock, watches place }
+	file struct{ inode, operations, private, flags, mode, sock, watches place }
 	fds  struct{ table, capacity, files, closeOnExec place }
 	item struct{ node, left, right, file, descriptor, events, data, ready, set, sibling, root place }
 
@@ -44,6 +44,7 @@ func newPlan(c *compiler) (*plan, error) {
 		p.task.owned[i] = task.member(name)
 	}
 	p.file.inode, p.file.private, p.file.flags = file.member("f_inode"), file.member("private_data"), file.member("f_flags")
+	p.file.operations = file.member("f_op")
 	p.file.mode, p.file.sock = s.of("inode").member("i_mode"), s.of("socket").member("sk")
 	p.fds.table, p.fds.capacity = s.of("files_struct").member("fdt"), fds.member("max_fds")
 	p.fds.files, p.fds.closeOnExec = fds.member("fd"), fds.member("close_on_exec")

@@ -119,6 +119,7 @@ func (p *plan) describeFiles(w *walker, files []*File, take func(*File, entry)) 
 		p.prefetchFiles(w, addresses[:len(batch)])
 		for _, f := range batch {
 			f.Flags = w.value(f.Address, p.file.flags)
+			f.Operations, f.Inode = w.value(f.Address, p.file.operations), w.value(f.Address, p.file.inode)
 			take(f, p.describeFile(w, f))
 		}
 	}

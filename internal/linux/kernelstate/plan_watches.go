@@ -93,12 +93,21 @@ func (r *Reader) readSetsAhead(main *walker, earlier Earlier, readers *sync.Wait
 // for as long as any process has the file.
 func (p *plan) readWatches(w *walker, set epollSet) (succeeded bool) {
 	const most = 1 << 21
+	var loop loopFinder
 	for queue := []uint64{set.root - p.item.node.address(0)}; len(queue) > 0; {
 		batch := queue[:min(len(queue), batchSize)]
 		queue = queue[len(batch):]
 		w.memory.release()
 		w.memory.prefetch(batch, p.watch.size)
 		for _, item := range batch {
+			if loop.isBackAt(item) {
+				w.obstacle(Unreadable, "the set changed while it was read")
+				return true
+			}
+			if p.item.set.in(w.read(item, p.watch.size)) != set.address {
+				w.obstacle(Unreadable, "a watch was freed while it was read")
+				continue
+			}
 			raw := p.addWatch(w, set, item)
 			for _, branch := range [...]uint64{p.item.left.in(raw), p.item.right.in(raw)} {
 				if branch != 0 {
@@ -107,7 +116,7 @@ func (p *plan) readWatches(w *walker, set epollSet) (succeeded bool) {
 			}
 		}
 		if len(w.unsorted.watches) > most {
-			w.obstacle(Unreadable, "the set has millions of watches, or changed while it was read")
+			w.obstacle(Unreadable, "the set has millions of watches")
 			return false
 		}
 	}

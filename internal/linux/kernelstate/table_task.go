@@ -69,6 +69,7 @@ var taskTable = table{
 		ignored("posix_cputimers", "It orders the timers of processor time, which are compared where they are defined."),
 		ignored("ptrace parent ptrace_entry ptracer_cred ptrace_message last_siginfo jobctl frozen",
 			"The mover traces and freezes the thread. A stop by job control shows in the flags of signal_struct."),
+		live("exit_code", "A tracer's stop sets it until the tracer has waited, and the throttle makes such stops in the rounds."),
 		ignored("tasks sibling thread_node cg_list", aMember),
 		ignored("stack_canary stack_vm_area kstack_offset", "They are of the kernel's own stack."),
 		ignored("parent_exec_id self_exec_id user_dumpable", "They record past calls of exec, and how memory was left at an exit."),
@@ -82,9 +83,9 @@ var taskTable = table{
 	},
 }
 
-// passingTaskFlags are PF_VCPU, FORKNOEXEC, SUPERPRIV, MEMALLOC, USED_MATH, NOFREEZE, MEMALLOC_NOFS, RANDOMIZE,
-// MEMALLOC_PIN and BLOCK_TS.
-const passingTaskFlags = 0x1 | 0x40 | 0x100 | 0x800 | 0x2000 | 0x8000 | 0x40000 | 0x400000 | 0x10000000 | 0x20000000
+// passingTaskFlags are PF_VCPU, POSTCOREDUMP, FORKNOEXEC, SUPERPRIV, MEMALLOC, USED_MATH, NOFREEZE, MEMALLOC_NOFS,
+// RANDOMIZE, MEMALLOC_PIN and BLOCK_TS. A thread that ends has the second just before PF_EXITING.
+const passingTaskFlags = 0x1 | 0x8 | 0x40 | 0x100 | 0x800 | 0x2000 | 0x8000 | 0x40000 | 0x400000 | 0x10000000 | 0x20000000
 
 // tracedCallWork is SYSCALL_WORK_SYSCALL_TRACEPOINT, TRACE, AUDIT and EXIT_TRAP.
 const tracedCallWork = 1<<1 | 1<<2 | 1<<4 | 1<<6

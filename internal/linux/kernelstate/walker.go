@@ -147,14 +147,30 @@ func (w *walker) cString(address uint64) []byte {
 // list returns the addresses of the structures in a list_head or an hlist_head, in which each has a node.
 func (w *walker) list(o object, head, node place) []uint64 {
 	var all []uint64
+	var loop loopFinder
 	for next := head.in(o.raw); next != 0 && next != head.address(o.address); next = w.value(next, place{0, 64}) {
-		if len(all) == maxListLength {
+		if len(all) == maxListLength || loop.isBackAt(next) {
 			w.obstacle(Unreadable, "the list does not end")
 			return nil
 		}
 		all = append(all, next-node.address(0))
 	}
 	return all
+}
+
+// A loopFinder ends a walk that goes round in circles, as one through freed structures often does. It is Brent's method: it
+// remembers only the address whose place in the walk was the last power of two.
+type loopFinder struct{ steps, mark uint64 }
+
+func (f *loopFinder) isBackAt(address uint64) bool {
+	if address == f.mark {
+		return true
+	}
+	f.steps++
+	if f.steps&(f.steps-1) == 0 {
+		f.mark = address
+	}
+	return false
 }
 
 // once returns what compute returns, and calls it only the first time that a snapshot asks about an address.

@@ -78,7 +78,11 @@ func (*aioKind) send(s *Source) error {
 	if err != nil {
 		return err
 	}
-	all, err := first.AIOContexts()
+	var all []hidden.AIOContext
+	err = lastingFailure(s.frozen, func() (err error) {
+		all, err = first.AIOContexts()
+		return err
+	})
 	if err != nil {
 		return refuse("%v", err)
 	}

@@ -148,7 +148,7 @@ func (k *areaKind) send(s *Source) (err error) {
 		a.Start = max(a.Start, end) // A running process may merge areas during the walk.
 		err := checkArea(&a, r)
 		if err == nil && a.hasFile() {
-			err = k.files.describe(s, r)
+			err = k.files.describeLasting(s, r)
 		}
 		if errors.Is(err, fs.ErrNotExist) && !s.frozen {
 			continue

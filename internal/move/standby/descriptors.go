@@ -26,6 +26,8 @@ type fileRecord struct {
 	Links   uint64 `kernel:"f_inode.i_nlink"`
 	Magic   uint64 `kernel:"f_inode.i_sb.s_magic"`
 	Locks   uint64 `kernel:"f_inode.i_flctx"`
+	// Operations differs between the types of anonymous file, which have one inode.
+	Operations uint64 `kernel:"f_op"`
 	// Name is the start of the name of an anonymous file, such as "[eventfd]".
 	Name [2]uint64 `kernel:"f_path.dentry.d_name.name>list_head:next"`
 

@@ -16,6 +16,8 @@ import (
 type descriptorReceiver struct {
 	tableSize uint64
 	table     *descriptorTable
+	// unstarted are the listeners whose ports were taken, by their descriptors.
+	unstarted map[int]*tcpPort
 	// message is this round's.
 	message descriptorMessage
 }
@@ -48,6 +50,9 @@ func (k *descriptorReceiver) fill(t *Standby) error {
 	}
 	if t.frozen {
 		closeLackingStreams(t)
+	}
+	if err := k.startListeners(t); err != nil {
+		return err
 	}
 	if err := fillFiles(t, m); err != nil {
 		return err
@@ -82,6 +87,7 @@ func (k *descriptorReceiver) close(t *Standby, all []int) error {
 			}
 			delete(t.connections, fd)
 		}
+		delete(k.unstarted, fd)
 		t.stub.add(unix.SYS_CLOSE, uint64(fd))
 		k.table.mark(fd, false)
 	}

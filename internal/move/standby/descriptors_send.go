@@ -4,7 +4,9 @@ package standby
 
 import (
 	"os"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/kernelstate"
@@ -20,6 +22,7 @@ type sentDescriptor struct {
 	isConnection    bool
 	// isRing says that its use does not call for a new copy, since ringKind follows that.
 	isRing        bool
+	isEpoll       bool
 	isListener    bool
 	backlog       uint32
 	hasSameEvents bool
@@ -28,6 +31,9 @@ type sentDescriptor struct {
 	// version is what the source's was just before it was read. isExact says that the copy has all of that.
 	version kernelstate.Version
 	isExact bool
+	// settings stands for what the copy has been made from. A running source may have changed that just after its snapshot, and
+	// back again before the next, which version does not show.
+	settings uint64
 }
 
 // A descriptorSender is the source's half of descriptorKind.
@@ -141,10 +147,39 @@ func (k *descriptorSender) recordOf(s *Source, f *kernelstate.File) (*fileRecord
 	for len(k.records) > 0 && k.records[0].fd() < f.FD {
 		k.records = k.records[1:]
 	}
-	if len(k.records) == 0 || k.records[0].fd() != f.FD || k.records[0].Address != f.Address {
+	if len(k.records) == 0 || !k.records[0].isOf(f) {
 		return nil, nil
 	}
 	return &k.records[0], nil
+}
+
+// isOf goes by more than the address, since the kernel gives that of a closed file to the next one that is opened.
+func (r *fileRecord) isOf(f *kernelstate.File) bool {
+	return r.fd() == f.FD && r.Address == f.Address && r.Operations == f.Operations && r.Inode == f.Inode
+}
+
+// settings returns a hash of what an early socket is given only as it is made. It is zero for any other file.
+func (r *fileRecord) settings(tick time.Duration) uint64 {
+	var sum xxhash.Digest
+	var options optionList
+	sum.Reset()
+	add := func(b []byte) { _, _ = sum.Write(b) } // It never fails.
+	switch socket := &r.Socket; {
+	case claimsConnection(r):
+		options = socket.lastingOptions(tick)
+	case claimsPort(r):
+		options = socket.portOptions(tick)
+		add(bytesOf(&[...]uint64{socket.State, socket.Backlog}))
+		add([]byte(socket.Options.congestion()))
+	default:
+		return 0
+	}
+	add(bytesOf(&r.Socket.Ends))
+	for _, o := range options {
+		add(bytesOf(&[...]int{o.Level, o.Name}))
+		add(o.Value)
+	}
+	return sum.Sum64()
 }
 
 func (k *descriptorSender) close(fd int) {
@@ -162,22 +197,34 @@ func (k *descriptorSender) add(s *Source, f *kernelstate.File, version kernelsta
 		return nil
 	}
 	sent.isKept = sent.isEarly
-	if sent.isExact && sent.version == version || sent.isRing && sent.version.Settings == version.Settings {
+	isUnchanged := sent.isExact && sent.version == version || sent.isRing && sent.version.Settings == version.Settings
+	if isUnchanged && sent.isConnection && s.frozen { // Idle connections are many, so only the rounds check their settings.
 		return nil
 	}
 	r, err := k.recordOf(s, f)
 	if err != nil {
 		return err
 	}
-	if r != nil && sent.isConnection && sent.version.Settings == version.Settings && claimsConnection(r) {
-		return k.renew(s, r, version)
+	if r != nil && sent.isEarly && sent.version.Settings == version.Settings && sent.settings == r.settings(s.engine.tick) {
+		if isUnchanged {
+			return nil
+		}
+		if sent.isConnection {
+			return k.renew(s, r, version)
+		}
 	}
 	k.close(f.FD)
-	*sent = sentDescriptor{isOpen: true, original: f.Original, version: version}
+	unmade := sentDescriptor{isOpen: true, original: f.Original, version: version}
+	*sent = unmade
 	if r == nil {
 		return nil
 	}
-	return k.create(s, f, r)
+	err = k.create(s, f, r)
+	if !s.frozen && hasVanished(err) { // It has been closed since its record was read.
+		*sent = unmade
+		return nil
+	}
+	return err
 }
 
 // renew leaves a busy connection for the freeze, since it will have moved on again by then.
@@ -212,6 +259,8 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 		}
 		_, sent.isConnection = file.(*connection)
 		_, sent.isRing = file.(*ringFile)
+		_, sent.isEpoll = file.(*epollSet)
+		sent.settings = r.settings(s.engine.tick)
 		sent.isExact = !sent.isConnection || r.Socket.isQuiet()
 	}
 	if s.frozen && r.isPipe() {

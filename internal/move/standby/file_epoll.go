@@ -101,7 +101,7 @@ func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
 			}
 			continue
 		}
-		if !p.frozen && (w.Events&unix.EPOLLONESHOT != 0 || !p.descriptors.at(w.Set).isEarly || !p.descriptors.at(w.FD).isEarly) {
+		if !p.frozen && !p.canBeEarly(w) {
 			continue
 		}
 		p.has = append(p.has, w)
@@ -130,6 +130,13 @@ func (p *watchPlan) addSet(wanted []kernelstate.EpollWatch) error {
 		p.call(unix.EPOLL_CTL_ADD, w)
 	}
 	return nil
+}
+
+// canBeEarly is false of a watch on another set, since the watches of a running source are not of one moment, and those could
+// then form a loop.
+func (p *watchPlan) canBeEarly(w kernelstate.EpollWatch) bool {
+	file := p.descriptors.at(w.FD)
+	return p.descriptors.at(w.Set).isEpoll && file.isEarly && !file.isEpoll && w.Events&unix.EPOLLONESHOT == 0 && !isSpent(w)
 }
 
 // isSpent reports whether a one-shot watch has fired. Every call adds EPOLLERR, and firing clears it.

@@ -4,6 +4,7 @@ package standby
 
 import (
 	"cmp"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -37,7 +38,11 @@ func (r *areaRecord) isRings() bool { return r.Flags&vmMixed != 0 && r.Flags&vmS
 func (*ringFile) canBeEarly(*fileRecord) bool { return true }
 
 func (f *ringFile) read(s *Source, r *fileRecord) error {
+	own := sourceRing{r.fd(), r.Address}
 	ring, err := s.fileAt(r).Ring()
+	if !own.isOpen(s) {
+		return fs.ErrNotExist
+	}
 	if err != nil {
 		return err
 	}
@@ -48,7 +53,6 @@ func (f *ringFile) read(s *Source, r *fileRecord) error {
 	if err := f.Setup.Complete(); err != nil {
 		return refuse("descriptor %d is an io_uring: %v", r.FD, err)
 	}
-	own := sourceRing{r.fd(), r.Address}
 	s.rings = append(slices.DeleteFunc(s.rings, func(old sourceRing) bool { return old.fd == own.fd }), own)
 	for began := time.Now(); !s.frozen && own.isBusy(s); time.Sleep(100 * time.Microsecond) {
 		if time.Since(began) > idleTimeout {

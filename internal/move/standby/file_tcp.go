@@ -127,16 +127,39 @@ func (p *tcpPort) fill(t *Standby, d *descriptor) error {
 		}
 		switch {
 		case p.Listening:
-			err := p.listen(own)
-			if errors.Is(err, unix.EADDRINUSE) { // Its connections were made in an earlier round.
-				return t.whileSharing(append(slices.Collect(maps.Keys(t.connections)), d.FD), func() error { return p.listen(own) })
-			}
-			return err
+			return p.start(t, d.FD, own)
 		case p.Local.Port() != 0 || !p.Local.Addr().Unmap().IsUnspecified():
 			return p.bind(own)
 		}
 		return nil
 	})
+}
+
+// start has the standby's descriptor listen, of which own is a copy. Before the freeze it leaves a port that is taken for the next
+// round: a running source may have been read with both the listener that had the port and the one that has it now.
+func (p *tcpPort) start(t *Standby, fd, own int) error {
+	err := p.listen(own)
+	if errors.Is(err, unix.EADDRINUSE) { // Its connections were made in an earlier round.
+		err = t.whileSharing(append(slices.Collect(maps.Keys(t.connections)), fd), func() error { return p.listen(own) })
+	}
+	if errors.Is(err, unix.EADDRINUSE) && !t.frozen {
+		t.descriptors.unstarted[fd] = p
+		return nil
+	}
+	return err
+}
+
+// startListeners tries those again that earlier rounds have left.
+func (k *descriptorReceiver) startListeners(t *Standby) error {
+	unstarted := k.unstarted
+	k.unstarted = map[int]*tcpPort{}
+	for fd, p := range unstarted {
+		t.changed[fd] = true
+		if err := borrow(t.pidfd, fd, func(own int) error { return p.start(t, fd, own) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *tcpPort) bind(own int) error {

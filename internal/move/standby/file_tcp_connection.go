@@ -101,6 +101,7 @@ func (c *connection) readState(s *Source, r *fileRecord) (err error) {
 	switch {
 	case !s.frozen:
 		state.ReceiveSeq, state.Window.ReceiveFrom = uint32(socket.Connection.Received), uint32(socket.Connection.Received)
+		mendWindow(&state)
 	case socket.isPlain():
 		state.Unread, err = peekUnread(s, r)
 	default:
@@ -114,6 +115,16 @@ func (c *connection) readState(s *Source, r *fileRecord) (err error) {
 	}
 	c.State = state.Append(make([]byte, 0, 128))
 	return err
+}
+
+// mendWindow makes the kernel take the windows of a connection whose packets came between the reads of its members. The freeze
+// renews such a connection.
+func mendWindow(state *tcprepair.Socket) {
+	w := &state.Window
+	w.MaxSend = max(w.MaxSend, w.Send)
+	if int32(w.UpdateSeq-(state.ReceiveSeq+w.Receive)) > 0 {
+		w.UpdateSeq = state.ReceiveSeq
+	}
 }
 
 // checkConnection refuses what neither tcprepair nor the witness would notice.

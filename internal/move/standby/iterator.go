@@ -247,3 +247,17 @@ func difference[T comparable](a, b T) string {
 	}
 	return ""
 }
+
+// lastNames returns the last name in the path of each of a record's members.
+func lastNames(record reflect.Type) (all []string) {
+	for field := range record.Fields() {
+		if field.Type.Kind() == reflect.Struct {
+			all = append(all, lastNames(field.Type)...)
+			continue
+		}
+		all = append(all, lastName(strings.TrimSuffix(field.Tag.Get("kernel"), "|")))
+	}
+	return all
+}
+
+func lastName(path string) string { return path[strings.LastIndexAny(path, ".:)")+1:] }

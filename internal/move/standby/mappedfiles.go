@@ -6,12 +6,15 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/peek"
 )
 
 // A mapped file may reach the target late, and be replaced there until the freeze. So anonymous memory holds its areas'
@@ -68,6 +71,35 @@ func (f *sourceFiles) beginRound() {
 	}
 }
 
+// describeLasting is describe, and gives fs.ErrNotExist if a running source has changed the area since its record was read.
+func (f *sourceFiles) describeLasting(s *Source, r *areaRecord) error {
+	return lastingFailure(s.frozen, func() error {
+		err := f.describe(s, r)
+		if err != nil && !s.frozen && !hasVanished(err) && !s.stillMaps(r) {
+			return fs.ErrNotExist
+		}
+		return err
+	})
+}
+
+// stillMaps reports whether an area has the same file as in its record, with as many names.
+func (s *Source) stillMaps(r *areaRecord) bool {
+	now, err := peek.OfProcess[areaRecord](s.engine.areas, s.pid)
+	return err != nil || slices.ContainsFunc(now, func(other areaRecord) bool {
+		return other.Start == r.Start && other.File == r.File && other.Version.Links == r.Version.Links
+	})
+}
+
+// isOfFile reports whether a path leads to an area's file. An overlay may give a file another number than its layer does, but it
+// passes on the size and the time.
+func (r *areaRecord) isOfFile(path string) bool {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return false
+	}
+	return status.Ino == r.File.Number || uint64(status.Size) == r.Version.Size && uint64(status.Ctim.Nsec) == r.Version.Changed
+}
+
 // describe looks at an area's file. The freeze trusts the last round's path if the file has not changed. A directory that
 // has been renamed since then shows when the finished standby is compared.
 func (f *sourceFiles) describe(s *Source, r *areaRecord) (err error) {
@@ -85,6 +117,12 @@ func (f *sourceFiles) describe(s *Source, r *areaRecord) (err error) {
 	if !unchanged || !s.frozen {
 		if is.Path, err = resolve(s.pid, link); err != nil {
 			return err
+		}
+	}
+	if !s.frozen { // Another file may be mapped there by now, or at any moment.
+		link = procPath(s.pid, "root%s", is.Path)
+		if !r.isOfFile(link) {
+			return fs.ErrNotExist
 		}
 	}
 	if !unchanged {

@@ -131,16 +131,25 @@ type processMessage struct {
 	Auxiliary []byte
 }
 
-func (*processKind) send(s *Source) (err error) {
+// readProcess renews the source's record, and returns its state.
+func (s *Source) readProcess() (state processState, err error) {
 	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
+		return state, err
+	}
+	err = lastingFailure(s.frozen, func() (err error) { // A running process may change its directory between two reads.
+		state, err = s.process.state(s.engine, s.pid)
+		return err
+	})
+	return state, err
+}
+
+func (*processKind) send(s *Source) (err error) {
+	var m processMessage
+	if m.State, err = s.readProcess(); err != nil {
 		return err
 	}
 	if s.process.SignalFlags&stoppedByJobControl != 0 {
 		return refuse("job control has stopped it")
-	}
-	var m processMessage
-	if m.State, err = s.process.state(s.engine, s.pid); err != nil {
-		return err
 	}
 	if m.Auxiliary, err = os.ReadFile(procPath(s.pid, "auxv")); err != nil {
 		return err

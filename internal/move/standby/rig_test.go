@@ -76,6 +76,7 @@ type task struct {
 	beforeFreeze    func()
 	beforeRelease   func(standby int)
 	afterFirstRound func()
+	beforeRounds    func() error
 	// whileStopped comes between the source's stop and the hold on its packets.
 	whileStopped func()
 	abort        bool
@@ -285,6 +286,9 @@ func (k *task) move() error {
 	if err == nil {
 		k.tree = source
 		defer source.Close()
+	}
+	if err == nil && k.beforeRounds != nil {
+		err = k.beforeRounds()
 	}
 	if err == nil && k.afterFirstRound != nil {
 		_, err = source.Round()

@@ -25,6 +25,12 @@ func (r rseq) register(s *stub) {
 	}
 }
 
+// isTorn reports whether a running thread was in the midst of registering the area, or has it from one that has ended since it was
+// listed. listed has the addresses of the earlier threads' areas.
+func (r rseq) isTorn(listed map[uint64]bool) bool {
+	return r.Address != 0 && (r.Size == 0 || listed[r.Address])
+}
+
 // rseqFields are the start of an area, where the kernel says on which processor the thread is. They are aligned to their size.
 type rseqFields [32]byte
 

@@ -137,10 +137,7 @@ func (s *Source) open() (err error) {
 	if s.vdso.Tasks, _, err = readVDSO(s.pid); err != nil {
 		return inKind("vDSO", err)
 	}
-	if s.process, err = readOne[processRecord](s.engine.process, s.pid); err != nil {
-		return err
-	}
-	state, err := s.process.state(s.engine, s.pid)
+	state, err := s.readProcess()
 	if err != nil {
 		return inKind("process", err)
 	}
@@ -206,9 +203,6 @@ func resolve(pid int, link string) (string, error) {
 	named, err := os.Stat(procPath(pid, "root%s", path))
 	if err == nil && os.SameFile(open, named) {
 		return path, nil
-	}
-	if now, err := os.Readlink(link); err == nil && now != path { // A running process has changed its directory.
-		return resolve(pid, link)
 	}
 	return "", refuse("no path leads to %s", path)
 }

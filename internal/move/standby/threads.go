@@ -155,7 +155,7 @@ func (endedKind) send(s *Source) error {
 	if len(records) == 0 || records[0].idAt(s.engine.level) != s.pid {
 		return refuse("the first has ended")
 	}
-	earlier := s.threads.byID
+	earlier, rseqs := s.threads.byID, make(map[uint64]bool, len(records))
 	s.threads = sourceThreads{byID: make(map[int]*sourceThread, len(records)), byAddress: make(map[uint64]*sourceThread, len(records))}
 	for i := range records {
 		r := &records[i]
@@ -164,9 +164,10 @@ func (endedKind) send(s *Source) error {
 		if err == nil {
 			err = s.checkThread(r, &records[0])
 		}
-		if !s.frozen && i > 0 && (err != nil && s.hasEnded(r) || !s.hadMemoryOf(r)) {
+		if !s.frozen && i > 0 && (err != nil && s.hasEnded(r) || !s.hadMemoryOf(r) || r.Rseq.isTorn(rseqs)) {
 			continue
 		}
+		rseqs[r.Rseq.Address] = true
 		if err != nil {
 			return err
 		}

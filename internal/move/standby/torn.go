@@ -21,11 +21,11 @@ const (
 	lookInterval = time.Millisecond
 )
 
-// lastingFailure returns nil as soon as look does, and otherwise its last failure.
+// lastingFailure returns nil as soon as look does, and otherwise its last failure. What has vanished is not looked for again.
 func lastingFailure(frozen bool, look func() error) error {
 	for looks := 1; ; looks++ {
 		err := look()
-		if err == nil || frozen || looks == mostLooks {
+		if err == nil || frozen || hasVanished(err) || looks == mostLooks {
 			return err
 		}
 		time.Sleep(lookInterval)

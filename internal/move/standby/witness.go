@@ -3,6 +3,7 @@
 package standby
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -199,10 +200,14 @@ var mendedMembers = map[kernelstate.Class][]string{
 	},
 }
 
-// mayBeMended is true of whole entries too, which come and go, and of all but those descriptors that are made early.
+// socketMembers has the last names of those in a socketRecord, from which the source makes a socket again if it must.
+var socketMembers = lastNames(reflect.TypeFor[socketRecord]())
+
+// mayBeMended is true of whole entries too, which come and go, and of all but those sockets that are made early.
 func mayBeMended(d kernelstate.Difference) bool {
 	if d.Entry.Class == kernelstate.Descriptor {
-		return d.Entry.Number < streamCount || d.Member == "" || d.Kind.IsObstacle()
+		isOfSocket := strings.HasPrefix(d.Member, "object.sk.")
+		return d.Entry.Number < streamCount || !isOfSocket || d.Kind.IsObstacle() || slices.Contains(socketMembers, lastName(d.Member))
 	}
 	members, isCompared := mendedMembers[d.Entry.Class]
 	if !isCompared || d.Member == "" || d.Kind.IsObstacle() {

@@ -117,6 +117,7 @@ static void set_up(void) {
 	}
 	if IS("waits") fd = epoll_create1(0);
 	if IS("waits") for (long i = 0; i < 4; i++) MUST(!pthread_create(&thread, 0, wait_long, (void *)i));
+	if IS("two-files") MUST((ends[0] = open("/bin/sh", O_RDONLY)) >= 0 && (ends[1] = open("/proc/self/exe", O_RDONLY)) >= 0);
 	if IS("dropper") {
 		MUST((fd = open("sparse", O_CREAT | O_RDWR, 0600)) >= 0 && !ftruncate(fd, dropped_pages * 4096) && !pipe(ends));
 		MUST((area = mmap(0, dropped_pages * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0)) != MAP_FAILED);
@@ -168,6 +169,7 @@ static long show(void) {
 		if (sigtimedwait(&all, &info, &(struct timespec){0}) < 0) return -1;
 		return sigqueue(getpid(), info.si_signo, info.si_value), info.si_int;
 	}
+	if IS("two-files") return mmap((void *)0x10000000, 4096, PROT_READ, MAP_PRIVATE | MAP_FIXED, ends[++questions % 2], 0) == MAP_FAILED;
 	if IS("dropper") return write(ends[1], "", 1);
 	if IS("waits") return failed_waits;
 	if IS("clock") {
