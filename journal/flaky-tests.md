@@ -283,3 +283,7 @@ After that failure we went through every read that a standby's round makes, and 
 | None, by reading | Two listeners of one port in one list; a window and a sequence number of different moments; an rseq area that is half registered, or in two threads; a ring that is closed as it is read; a directory that is changed twice. | Each waits for a later round, or is read again. | |
 
 One case is left. An idle connection's options are checked only in the rounds, since to read ten thousand again would lengthen the freeze. A task that toggles one without sending anything, and is caught wrongly in every round, is refused in the freeze.
+
+## TestRandomMovesOfATreeUnderRandomKillsLoseNothing: "no attempt commits any more"
+
+The test was wrong. Its stand-in for the pipeline refused a task whose rounds were not short after a hundred, which is a limit on time: under the race detector at a load of 200, 26 attempts in a row ended so. The pipeline has no such refusal. The stand-in now freezes after twenty rounds, so those attempts are moved and checked too.

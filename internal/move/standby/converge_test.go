@@ -4,7 +4,6 @@ package standby
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +15,12 @@ const (
 	// shortRound is a round after which a freeze is worth making, and smallRound one that no throttle could much shorten.
 	shortRound, smallRound = 5 * time.Millisecond, 512 << 10
 	// fewestRounds lets the first rounds' backlog drain from the link, since the target cannot say that it has.
-	fewestRounds, mostRounds   = 4, 100
+	fewestRounds, mostRounds   = 4, 20
 	throttleStep, mostThrottle = 15, 95
 )
 
-// Converge makes rounds until the next would be short. It slows a process whose rounds do not shrink, and refuses one
-// for which that does not help. Freeze should follow at once.
+// Converge makes rounds until the next would be short. It slows a process whose rounds do not shrink. On crowded processors
+// even that may not help, and the freeze is then only longer. Freeze should follow at once.
 func (s *SourceTree) Converge(ctx context.Context) error {
 	var percent atomic.Int64
 	var throttle sync.WaitGroup
@@ -48,5 +47,5 @@ func (s *SourceTree) Converge(ctx context.Context) error {
 		}
 		previous = sent
 	}
-	return &Refusal{"pages", fmt.Sprintf("it still writes %d KiB a round after %d rounds", previous>>10, mostRounds)}
+	return nil
 }
