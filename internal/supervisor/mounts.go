@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/fsmount"
 )
 
 // A container's mover needs the machine's mounts as they are when it takes the task, and adds private ones. A process with
@@ -50,17 +52,9 @@ func replaceMounts(tree int) error {
 
 // dropMounts leaves the caller an empty root, so that it keeps no file system busy, and no task's images in memory.
 func dropMounts() error {
-	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	empty, err := fsmount.Detached("tmpfs", unix.MOUNT_ATTR_RDONLY)
 	if err != nil {
-		return os.NewSyscallError("fsopen", err)
-	}
-	defer func() { _ = unix.Close(system) }()
-	if err := unix.FsconfigCreate(system); err != nil {
-		return os.NewSyscallError("fsconfig", err)
-	}
-	empty, err := unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY)
-	if err != nil {
-		return os.NewSyscallError("fsmount", err)
+		return err
 	}
 	defer func() { _ = unix.Close(empty) }()
 	return replaceMounts(empty)

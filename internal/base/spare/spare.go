@@ -22,3 +22,23 @@ func Thread(f func() error) error {
 	}()
 	return <-result
 }
+
+// InNamespace runs f on a spare thread that has entered the namespace at path. kind is the namespace's CLONE_NEW flag.
+func InNamespace(path string, kind int, f func() error) error {
+	namespace, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return Thread(func() error {
+		if kind == unix.CLONE_NEWNS { // Linux refuses a thread that shares its root and directory with others.
+			if err := unix.Unshare(unix.CLONE_FS); err != nil {
+				return os.NewSyscallError("unshare", err)
+			}
+		}
+		if err := unix.Setns(int(namespace.Fd()), kind); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		return f()
+	})
+}

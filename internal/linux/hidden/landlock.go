@@ -2,25 +2,16 @@ package hidden
 
 import (
 	"errors"
-	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/landlock"
 )
 
 // findLandlock returns the word of a thread's security data that holds its domain. The kernel chooses that as it
 // starts, so a thread enters a domain, and sees which word changes.
 func (p *Probe) findLandlock() (word int, err error) {
-	rules := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK}
-	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), unsafe.Sizeof(rules), 0)
-	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP {
-		return -1, nil
-	} else if errno != 0 {
-		return 0, os.NewSyscallError("landlock_create_ruleset", errno)
-	}
-	defer func() { _ = unix.Close(int(ruleset)) }()
 	var before, after record
 	look := func(into *record) error {
 		return p.each(func(r *record, _ string) {
@@ -29,16 +20,21 @@ func (p *Probe) findLandlock() (word int, err error) {
 			}
 		})
 	}
-	if err := spare.Thread(func() error {
-		if err := errors.Join(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), look(&before)); err != nil {
+	var entered bool
+	err = spare.Thread(func() (err error) {
+		if err := look(&before); err != nil {
 			return err
 		}
-		if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
-			return os.NewSyscallError("landlock_restrict_self", errno)
+		if entered, err = landlock.EnterDomain(); !entered {
+			return err
 		}
 		return look(&after)
-	}); err != nil {
+	})
+	if err != nil {
 		return 0, err
+	}
+	if !entered {
+		return -1, nil
 	}
 	for word := range after.Security { // the first, since later ones may be another object's
 		if after.Security[word] != before.Security[word] {

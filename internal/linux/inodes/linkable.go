@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/fsmount"
 )
 
 // IsLinkable reports whether a link in /proc leads to a file that was made without a name, and can yet be given its first.
@@ -34,7 +36,7 @@ func stateOf(fd int) (uint64, error) {
 
 // linkableState finds I_LINKABLE, whose value has changed, by making a file with it and one without.
 var linkableState = sync.OnceValues(func() (uint64, error) {
-	dir, err := newTmpfs()
+	dir, err := fsmount.Detached("tmpfs", 0) // The machine's /dev/shm may be missing or full.
 	if err != nil {
 		return 0, err
 	}
@@ -56,16 +58,3 @@ var linkableState = sync.OnceValues(func() (uint64, error) {
 	}
 	return differing, nil
 })
-
-// newTmpfs returns one that is mounted nowhere, since the machine's /dev/shm may be missing or full.
-func newTmpfs() (int, error) {
-	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = unix.Close(system) }()
-	if err := unix.FsconfigCreate(system); err != nil {
-		return 0, err
-	}
-	return unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, 0)
-}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/landlock"
 )
 
 // A security blob has no type: each active module is given a part of it as the kernel starts, in the modules' order.
@@ -166,21 +167,9 @@ func taskSecurity(s scope) link {
 
 // checkLandlock proves that the blob's parts are where credOffsets has them: a thread enters a domain, which must show.
 func (r *Reader) checkLandlock() error {
-	rules := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK}
-	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), unsafe.Sizeof(rules), 0)
-	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP {
-		return nil
-	}
-	if errno != 0 {
-		return os.NewSyscallError("landlock_create_ruleset", errno)
-	}
-	defer func() { _ = unix.Close(int(ruleset)) }()
 	return spare.Thread(func() error {
-		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-			return os.NewSyscallError("prctl", err)
-		}
-		if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
-			return os.NewSyscallError("landlock_restrict_self", errno)
+		if entered, err := landlock.EnterDomain(); !entered {
+			return err
 		}
 		obstacles, err := r.threadObstacles(unix.Gettid())
 		if err != nil {

@@ -70,3 +70,15 @@ func RawAddress(a netip.Addr) unix.Sockaddr {
 	}
 	return &unix.SockaddrInet6{Addr: a.As16()}
 }
+
+// NamespaceCookie returns the number of the calling thread's network namespace, which the kernel never reuses.
+// Before Linux 5.14 the error is ENOPROTOOPT.
+func NamespaceCookie() (uint64, error) {
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("socket", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+	return cookie, os.NewSyscallError("getsockopt", err)
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/fsmount"
 )
 
 // checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
@@ -68,17 +69,9 @@ func checkNoQueueIn(queues *os.File) error {
 
 // openQueues returns the directory of the IPC namespace's queues, which need not be mounted anywhere.
 func openQueues() (*os.File, error) {
-	config, err := unix.Fsopen("mqueue", unix.FSOPEN_CLOEXEC)
+	mount, err := fsmount.Detached("mqueue", 0)
 	if err != nil {
-		return nil, os.NewSyscallError("fsopen", err)
-	}
-	defer func() { _ = unix.Close(config) }()
-	if err := unix.FsconfigCreate(config); err != nil {
-		return nil, os.NewSyscallError("fsconfig", err)
-	}
-	mount, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("fsmount", err)
+		return nil, err
 	}
 	defer func() { _ = unix.Close(mount) }()
 	return os.Open("/proc/self/fd/" + strconv.Itoa(mount))

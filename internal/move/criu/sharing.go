@@ -213,15 +213,7 @@ func systemVCarrier(trees []Tree) (name string, err error) {
 
 // hasSegments reports whether a process's IPC namespace has shared memory.
 func hasSegments(pid int) (some bool, err error) {
-	namespace, err := os.Open(procPath(pid, "ns/ipc"))
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = namespace.Close() }()
-	err = spare.Thread(func() error {
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
-			return os.NewSyscallError("setns", err)
-		}
+	err = spare.InNamespace(procPath(pid, "ns/ipc"), unix.CLONE_NEWIPC, func() error {
 		table, err := os.ReadFile("/proc/sysvipc/shm")
 		some = strings.Count(string(table), "\n") > 1
 		return err

@@ -146,15 +146,7 @@ func (m measure) addSystemV(tree Tree) error {
 	if _, isNew, err := m.isNew(path); !isNew || sameFile(path, "/proc/self/ns/ipc") {
 		return err
 	}
-	namespace, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = namespace.Close() }()
-	return spare.Thread(func() error {
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
-			return os.NewSyscallError("setns", err)
-		}
+	return spare.InNamespace(path, unix.CLONE_NEWIPC, func() error {
 		table, err := os.ReadFile("/proc/sysvipc/shm")
 		if errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
 			return nil

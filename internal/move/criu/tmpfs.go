@@ -52,20 +52,7 @@ func tmpfsKey(i int) string { return fmt.Sprint("perch-tmpfs-", i) }
 
 // inMounts runs f on a thread that has a process's mounts.
 func inMounts(pid int, f func() error) error {
-	namespace, err := os.Open(procPath(pid, "ns/mnt"))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = namespace.Close() }()
-	return spare.Thread(func() error {
-		if err := unix.Unshare(unix.CLONE_FS); err != nil {
-			return os.NewSyscallError("unshare", err)
-		}
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS); err != nil {
-			return os.NewSyscallError("setns", err)
-		}
-		return f()
-	})
+	return spare.InNamespace(procPath(pid, "ns/mnt"), unix.CLONE_NEWNS, f)
 }
 
 // eachTmpfs visits the plain ones of a container's, on a thread that has its mounts. external are the mount points that CRIU

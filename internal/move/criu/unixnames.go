@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/linux/fsmount"
 )
 
 // A rawName is a Unix socket's, byte for byte. An abstract one begins with a zero and may have more, at which package unix would cut it.
@@ -78,17 +79,9 @@ type privatePaths struct {
 }
 
 func (p *privatePaths) open() error {
-	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	root, err := fsmount.Detached("tmpfs", 0)
 	if err != nil {
-		return os.NewSyscallError("fsopen", err)
-	}
-	defer func() { _ = unix.Close(system) }()
-	if err := unix.FsconfigCreate(system); err != nil {
-		return os.NewSyscallError("fsconfig", err)
-	}
-	root, err := unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, 0)
-	if err != nil {
-		return os.NewSyscallError("fsmount", err)
+		return err
 	}
 	p.root = os.NewFile(uintptr(root), "private paths")
 	return nil

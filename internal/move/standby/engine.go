@@ -15,6 +15,7 @@ import (
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/linux/hidden"
 	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/landlock"
 	"perch.example/perch/internal/linux/peek"
 )
 
@@ -115,17 +116,8 @@ func (e *Engine) calibrate() error {
 	if e.processors, err = widestAffinity(); err != nil {
 		return err
 	}
-	rules := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK}
-	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), unsafe.Sizeof(rules), 0)
-	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP {
-		return nil
-	}
-	if errno != 0 {
-		return os.NewSyscallError("landlock_create_ruleset", errno)
-	}
-	defer closeDescriptor(int(ruleset))
-	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
-		return os.NewSyscallError("landlock_restrict_self", errno)
+	if entered, err := landlock.EnterDomain(); !entered {
+		return err
 	}
 	after, err := readOne[threadRecord](e.threads, unix.Gettid())
 	if err != nil {

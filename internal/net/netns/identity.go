@@ -11,6 +11,8 @@ import (
 	proc "github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // An Identity names a device and its namespace by numbers that the task cannot change and the kernel does not reuse.
@@ -22,16 +24,11 @@ type Identity struct {
 
 // cookie returns that of the calling thread's namespace, or zero if the kernel has none.
 func cookie() (uint64, error) {
-	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, os.NewSyscallError("socket", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	n, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+	n, err := sockets.NamespaceCookie()
 	if errors.Is(err, unix.ENOPROTOOPT) {
 		return 0, nil
 	}
-	return n, os.NewSyscallError("getsockopt", err)
+	return n, err
 }
 
 // identify runs in the link's namespace.

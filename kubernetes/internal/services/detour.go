@@ -12,6 +12,8 @@ import (
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 const (
@@ -30,7 +32,7 @@ type detour struct {
 }
 
 func newDetour(root, command string) (*detour, error) {
-	node, err := networkCookie()
+	node, err := sockets.NamespaceCookie()
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // An endpoint is an address as the programs see it. In a key, Extra completes it; see kernel.
@@ -187,7 +189,7 @@ func openCgroup(root string) (*os.File, error) {
 
 // attach takes over from the last process's programs. They pass over sockets in the caller's own network namespace.
 func (k *kernel) attach(root string) error {
-	node, err := networkCookie()
+	node, err := sockets.NamespaceCookie()
 	if err != nil {
 		return err
 	}
@@ -241,14 +243,4 @@ func detachOurs(cgroup int, hook ebpf.AttachType, id ebpf.ProgramID, read func(*
 		return err
 	}
 	return link.RawDetachProgram(link.RawDetachProgramOptions{Target: cgroup, Program: p, Attach: hook})
-}
-
-func networkCookie() (uint64, error) {
-	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, os.NewSyscallError("socket", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
-	return cookie, os.NewSyscallError("getsockopt", err)
 }

@@ -144,15 +144,7 @@ func checkSystemV(all []*wrapper.Record) error {
 	if len(all) <= 2 { // with the pause container
 		return nil
 	}
-	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", all[0].Root()))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = namespace.Close() }()
-	return spare.Thread(func() error {
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
-			return os.NewSyscallError("setns", err)
-		}
+	return spare.InNamespace(fmt.Sprintf("/proc/%d/ns/ipc", all[0].Root()), unix.CLONE_NEWIPC, func() error {
 		for _, kind := range []string{"msg", "sem", "shm"} {
 			table, err := os.ReadFile("/proc/sysvipc/" + kind)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) { // A kernel may have none.
