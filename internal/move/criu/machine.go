@@ -48,7 +48,7 @@ func Check(ctx context.Context) (warnings []string, err error) {
 		return nil, err
 	}
 	if !has(unix.CAP_SYS_RESOURCE) {
-		warnings = append(warnings, "without CAP_SYS_RESOURCE, only tasks whose processes are all root's can move")
+		warnings = append(warnings, "without CAP_SYS_RESOURCE, CRIU carries only tasks whose processes are all root's, so other containers move live only by a standby")
 	}
 	var run unix.Statfs_t
 	if err := unix.Statfs("/run", &run); err != nil || run.Type != unix.TMPFS_MAGIC {
