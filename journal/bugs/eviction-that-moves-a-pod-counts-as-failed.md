@@ -46,6 +46,7 @@ An evictor's call ends after a bounded time. Take a move that is still open then
 - If it is a failure and Perch cancels the move, no pod that needs so long can ever be moved by that evictor. Nor can the webhook tell a call's last repeat from the others, or the descheduler from kubectl, which asks again.
 
 A longer `Retry-After` would stretch the bound, to about 40 minutes if it doubled. But every drain of slow pods would then end up to twice as late, and the old record, which a second hop waits for, would have to linger as long.
+Refusing an evictor's other pods while its slow one moves was weighed too, and not built. The first answer stays wrong, and an evictor that is still at work when that move ends takes one pod more all the same. Those that repeat, such as autoscalers, are service accounts too, and would empty a node one slow pod at a time.
 So `slow-move-counts-as-a-failed-eviction` stays open, for moves of over 230 s and for clients that ignore `Retry-After`, such as `kubectl create --raw`. The descheduler's `EvictionsInBackground` has no such bound.
 
 **Tests.** `TestTheEvictionThatMovesAPodSucceedsWhereThatIsSafe`, `TestOneCallEvictsAPodWhoseMoveIsSlow`, `holds-one-call-evicts-a-slow-pod`, `TestAnEvictionWithAPolicyOfItsOwnSparesWhatThePodOwns` and `TestASlowMoveIsDeferredInTheDeschedulersWords`.
