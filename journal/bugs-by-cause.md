@@ -335,6 +335,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A reply was lost when its sender closed the socket](bugs/last-message-lost-at-a-close.md)
 - [A task that took its link down and up was unreachable for good](bugs/link-bounce-loses-the-address.md)
 - [A node waited for its log, or died with it](bugs/log-stops-a-node.md)
+- [A client that lost packets both ways aborted its server's moves](bugs/lossy-client-aborts-its-servers-moves.md)
 - [`lsof` makes a busy Node unmovable](bugs/lsof-makes-a-busy-node-unmovable.md)
 - [Every movable program had the same process id](bugs/movable-programs-shared-one-pid.md)
 - [A semaphore from `sem_open` kept its task from moving](bugs/named-semaphore-stops-a-move.md)

@@ -72,9 +72,8 @@ These machines were worse. In each drain some source or client lost 50 to 70% of
 
 The targets' shares were now 29 to 66 tasks in seed 9503, against 21 to 143 before.
 
-**A slow client can keep a task from moving. This is not fixed.** Most aborts said that "a connection awaits the acknowledgement of data that the agent has not kept".
-The agent keeps a copy only of what is sent once the move has begun. It waits 5 s for older data to be acknowledged or sent again, then freezes the task anyway, and aborts. After five such failures the drain stops trying the task, until it is resumed.
-The first round had a starved client too, and no such abort; why is not known. Reading unacknowledged data from the socket would remove the cause. Not counting these aborts would at least keep the drain going.
+**A slow client kept tasks from moving.** Most aborts said that "a connection awaits the acknowledgement of data that the agent has not kept". After five such failures the drain stops trying the task, until it is resumed.
+[A cause has since been found and fixed](bugs/lossy-client-aborts-its-servers-moves.md), but the rack has not been run again. The first round had a starved client too, and no such abort; why is not known.
 
 The other aborts were nearly all "the thread has not stopped". [Raising the task's weight for that stop](host-schedule.md#trials-that-gained-too-little) was tried only on calm machines.
 

@@ -294,6 +294,7 @@ log-stops-a-node: platform
 lone-old-disk-serves-alone: lost-history
 long-freeze-test-was-starved: test
 lookups-crawl-without-a-majority: partial-view
+lossy-client-aborts-its-servers-moves: platform
 lost-last-ack-drops-messages: guess
 lsof-makes-a-busy-node-unmovable: platform
 machine-reverted-with-its-memory: lost-history

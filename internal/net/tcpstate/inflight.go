@@ -31,15 +31,18 @@ const (
 type flight struct {
 	socket
 	segment.Block
-	// expected is the next sequence number that it expects from its peer.
-	expected uint32
+	// expected is the next sequence number that it expects from its peer, and latest is the highest that it accepts.
+	expected, latest uint32
 }
 
 // newFlight takes a socket that was looked up after it gave the answer. If it sent more in between, the block is too early.
 // It is never too late, so an acknowledgement of its start cannot discard a byte that the peer lacks.
 func newFlight(s socket, answer segment.Segment) flight {
 	end := answer.Seq() + s.beyondWindow()
-	return flight{socket: s, Block: segment.Block{Start: end - s.inFlight(), End: end}, expected: answer.Ack()}
+	return flight{
+		socket: s, Block: segment.Block{Start: end - s.inFlight(), End: end},
+		expected: answer.Ack(), latest: answer.Ack() + uint32(answer.Window())*s.rounding(),
+	}
 }
 
 // beyondWindow returns how far a socket's answers are numbered before its next byte. They stay within the peer's window,
@@ -145,6 +148,13 @@ func (s *still) scan(f flight) (urgent, complete bool) {
 	seq := f.expected
 	for complete = within(seq, 0); !complete && seq-f.expected < maxAhead; {
 		seq++
+		complete = within(seq, 0)
+	}
+	// A socket ignores an update that is numbered before its last one. If the peer's data was lost, that may lie anywhere in
+	// its own window. The latest number is only a last resort, since the peer's updates are then ignored in their turn, until
+	// it acknowledges more.
+	if !complete && segment.Before(seq, f.latest) {
+		seq = f.latest
 		complete = within(seq, 0)
 	}
 	unit := uint32(1) << (f.scales & 15)

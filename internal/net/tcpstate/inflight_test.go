@@ -49,20 +49,57 @@ func TestAQueueThatADumpMarkedAsSentIsSentAfterAnAbort(t *testing.T) {
 		}
 		time.Sleep(time.Duration(before.Min_rtt) * time.Microsecond) // No freeze is shorter than this rig's round trip.
 		server.thaw(l.Tail())
-		var got []byte
-		buf := make([]byte, size)
-		for deadline := time.Now().Add(30 * time.Second); len(got) < size; time.Sleep(100 * time.Microsecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("the peer has %d bytes of %d", len(got), size)
-			}
-			exchange(server, client)
-			n, _ := unix.Read(*c, buf)
-			got = append(got, buf[:max(n, 0)]...)
-		}
-		if !bytes.Equal(got, noise[:size]) {
-			t.Errorf("the peer has the wrong %d bytes", size)
-		}
+		expectNoise(t, client, server, c, size)
 	}
+}
+
+// expectNoise passes packets until a client's socket has had the first bytes of noise.
+func expectNoise(t *testing.T, client, server *task, c *int, size int) {
+	var got []byte
+	buf := make([]byte, size)
+	for deadline := time.Now().Add(30 * time.Second); len(got) < size; time.Sleep(100 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the peer has %d bytes of %d", len(got), size)
+		}
+		exchange(server, client)
+		n, _ := unix.Read(*c, buf)
+		got = append(got, buf[:max(n, 0)]...)
+	}
+	if !bytes.Equal(got, noise[:size]) {
+		t.Errorf("the peer has the wrong %d bytes", size)
+	}
+}
+
+// afterLossBothWays leaves a server with bytes in flight that its Watch has not seen, and with a gap in what it has received.
+func afterLossBothWays(client, server *task, c, s *int, data []byte, flags int) {
+	must(0, unix.Send(*s, data, flags))
+	must(0, server.Drain(time.Minute, func([]byte) bool { return true }))
+	must(unix.Write(*c, noise[:1000]))
+	must(0, client.Drain(time.Minute, func([]byte) bool { return true }))
+	must(unix.Write(*c, noise[1000:2000]))
+	for info(s).Rcv_ooopack == 0 {
+		client.emit()
+		client.deliver(server, len(client.wire))
+	}
+}
+
+func TestAServerMovesAwayFromAPeerThatLosesPacketsBothWays(t *testing.T) {
+	client, server := newTasks(t, 1)
+	client.stopTimers()
+	server.stopTimers()
+	c, s := connection(client, server)
+	afterLossBothWays(client, server, c, s, noise[:5000], 0)
+	_, l, ok := server.freeze()
+	if !ok {
+		t.Fatal("the first try was refused")
+	}
+	server.thaw(l.Tail())
+	server.wire = nil
+	server.timeless = false // Only its own timeout has the restored socket send the lost bytes.
+	if !server.move() {
+		t.Fatal("the try after an abort was refused")
+	}
+	expectNoise(t, client, server, c, 5000)
 }
 
 func TestAScanLeavesTheWindowAsItWas(t *testing.T) {
@@ -82,5 +119,16 @@ func TestAClosedQueueThatADumpMarkedAsSentStopsAMove(t *testing.T) {
 		if _, err := server.watch.Gather(new(journal)); !errors.Is(err, errUnseenData) {
 			t.Errorf("with %d bytes, the gather gave %v", size, err)
 		}
+	}
+}
+
+func TestAScanFindsAnUrgentByteAfterLossBothWays(t *testing.T) {
+	client, server := newTasks(t, 1)
+	client.stopTimers()
+	server.stopTimers()
+	c, s := connection(client, server)
+	afterLossBothWays(client, server, c, s, noise[:5000], unix.MSG_OOB)
+	if _, err := server.watch.Gather(new(journal)); !errors.Is(err, errUrgent) {
+		t.Errorf("the gather gave %v", err)
 	}
 }
