@@ -73,7 +73,7 @@ Beside the 1,002 commits and 364 attempts that a kill aborted, 17 were refused, 
 
 - 12 did not converge, on crowded cores.
 - 3 met a descriptor with no type, perhaps one that was being closed.
-- In 2 the witness found a pipe in the source where the copy had another file. **That was not traced.** It may be a fault in the rounds that only the witness stops.
+- In 2 the witness found a pipe in the source where the copy had another file. It was a fault in the rounds that only the witness stopped. [Both are now fixed](flaky-tests.md).
 
 ## Wrong guesses, and what tests found
 

@@ -536,6 +536,7 @@ rootfs-client-that-names-a-container-blocks-its-cold-move: guess
 rotation-leaves-a-second-copy: partial-view
 rotation-replaces-a-linked-key: platform
 rotation-strands-container-hosts: missed-case
+round-delays-a-close: side-effect
 router-keeps-another-stores-table: lost-history
 router-relays-into-a-black-hole: partial-view
 router-revives-a-stale-mark: lost-history
