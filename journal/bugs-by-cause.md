@@ -222,6 +222,7 @@ The copy lacked something that the source had, or had it in another form.
 - [`SO_PEERCRED` named root after a move](bugs/move-changes-a-unix-peer.md)
 - [A move changes the time of a Unix listener's file](bugs/move-changes-the-time-of-a-listeners-file.md)
 - [A live move closed a Lucene index](bugs/move-closes-a-lucene-index.md)
+- [A standby changed timers' signals, and what wait tells](bugs/move-disturbs-timers-and-waits.md)
 - [A move dropped what a finished container had left in its pod's /dev/shm](bugs/move-drops-a-finished-containers-shared-memory.md)
 - [A mapping that kept a file's lock lost its settings](bugs/move-drops-a-locked-mappings-advice.md)
 - [A move dropped the flags `d` and `A` of `chattr`](bugs/move-drops-chattr-flags.md)

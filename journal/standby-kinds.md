@@ -70,7 +70,7 @@ A POSIX timer's signals do not merge, and carry counts of overruns. But a stoppe
 |---|---|
 | The last signal that was taken had overruns, which `timer_getoverrun` still shows and no call sets | **It is lost,** under both engines, and listed. The witness refused it at first, which sent every task with a quick timer to CRIU, to lose it there. Only taking a signal sets it, and that also moves the deadline beyond the freeze's ticks. |
 | A timer has been set again while its signal waits, or one of processor time has fired | Refused. |
-| A timer's signal waits ahead of another sender's, with the same real-time number | It comes after that. |
+| A timer's signal waits ahead of another sender's, with the same real-time number | It came after that. [That is fixed](bugs/move-disturbs-timers-and-waits.md), as are the last overruns of some timers. |
 | A periodic timer of `CLOCK_REALTIME` with a relative time has come due | It is set by the time of day from then on, as under CRIU. |
 
 ## Clocks

@@ -314,6 +314,7 @@ move-changes-a-unix-peer: not-carried
 move-changes-the-time-of-a-listeners-file: not-carried
 move-closes-a-lucene-index: not-carried
 move-commits-a-volume-that-the-target-changed: guess
+move-disturbs-timers-and-waits: not-carried
 move-drops-a-finished-containers-shared-memory: not-carried
 move-drops-a-locked-mappings-advice: not-carried
 move-drops-chattr-flags: not-carried

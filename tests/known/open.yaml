@@ -91,9 +91,22 @@ bugs:
   - name: move-forgets-a-timers-last-overruns
     kind: wrong answer
     text: >-
-      If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call gives 0. Read `si_overrun` instead.
+      If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call can give 0. It does so under CRIU, and under a standby if the timer is due again, shares its signal, counts processor time, or is a relative one of `CLOCK_REALTIME`. Read `si_overrun` instead.
     tests:
-      - {package: internal/move/standby, name: TestATimerKeepsTheOverrunsOfItsLastSignal}
+      - {package: internal/move/standby, name: TestADueTimerKeepsTheOverrunsOfItsLastSignal}
+  - name: move-ties-a-due-timer-to-the-time-of-day
+    kind: wrong answer
+    text: >-
+      A periodic timer of `CLOCK_REALTIME` that was given a relative time, and is due in a freeze, follows later steps of that clock. Under CRIU, one of `timer_create` that was given an absolute time and is not due no longer follows them. Use `CLOCK_MONOTONIC` for periods.
+    tests:
+      - {package: internal/move/standby, name: TestADueRelativeTimerIgnoresTheTimeOfDay}
+  - name: move-changes-what-wait-tells
+    kind: wrong answer
+    text: >-
+      After a live move, `wait` reports none of the resources that a child used before it. A `wait` for any child can also give those that have ended in another order, as POSIX allows. Linux [can set neither](journal/bugs/move-disturbs-timers-and-waits.md).
+    tests:
+      - {package: internal/move/standby, name: TestAZombieKeepsItsUseOfResources}
+      - {package: internal/move/standby, name: TestWaitGivesTheElderChildFirst}
   - name: round-delays-a-close
     kind: wrong answer
     text: >-

@@ -13,6 +13,8 @@ type PosixTimer struct {
 	Driver int32
 	// HasSignal says that its signal waits, and IsStale that it has been set again since that was sent.
 	HasSignal, IsStale bool
+	// LastOverruns are those of the last signal that was taken, which timer_getoverrun gives.
+	LastOverruns int64
 }
 
 var (
@@ -21,6 +23,7 @@ var (
 	timerInterval, realTimer  = memberOf("k_itimer", "it_interval"), memberOf("k_itimer", "it.real.timer")
 	cpuTimerEnd               = memberOf("k_itimer", "it.cpu.node.expires")
 	timersSignal              = memberOf("k_itimer", "sigq")
+	timerLastOverruns         = memberOf("k_itimer", "it_overrun_last")
 	// Since Linux 6.13 a timer holds its signal, and these tell whether that is stale.
 	timerSettings, signalsSetting = memberOf("k_itimer", "it_signal_seq"), memberOf("k_itimer", "it_sigqueue_seq")
 	signalValue                   = memberOf("sigqueue", "info._sifields._timer._sigval.sival_ptr")
@@ -49,6 +52,7 @@ func (w *walk) posixTimer(at uint64) PosixTimer {
 	t := PosixTimer{
 		ID: int32(w.read(at, timerID)), Clock: int32(w.read(at, timerClock)), Notify: int32(w.read(at, timerNotify)),
 		Signal: int32(w.read(signal, signalNumber)), Value: w.read(signal, signalValue), Receiver: w.ownID(w.read(at, timerReceiver)),
+		LastOverruns: int64(w.read(at, timerLastOverruns)),
 	}
 	hasSignal := func() bool { return w.element(signal+w.offset(signalLink), 0) != signal+w.offset(signalLink) }
 	hadSignal := hasSignal()

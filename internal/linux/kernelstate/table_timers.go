@@ -17,7 +17,7 @@ var posixTimerTable = table{
 		derived("target", "it_pid it_process", "The process knows the thread to be signalled by number.", pidAt("it_pid", 0)),
 		derived("signal", "sigq", "The signal's number and value are compared. The rest of it is filled in when it is sent.", timerSignal),
 		derived("is_set", "it_status it_active", "It may fire in either copy at any moment, so it counts as set until its signal is taken.", timerIsDue),
-		ignored("it_overrun_last", "No call can set it, so CRIU loses it too, and a refusal would save nothing. It is a listed bug."),
+		ignored("it_overrun_last", "No call can set it for a timer that is due. CRIU loses it too, so a refusal would save nothing. It is a listed bug."),
 		carried("it it_overrun", "They have the deadline, by the host's clock or the process's, and the ticks that have been counted since."),
 		ignored("it_signal_seq it_sigqueue_seq it_requeue_pending it_sig_periodic", "They tell the kernel whether a queued signal is stale."),
 		ignored("it_signal kclock it_pid_type", "They follow from the process, from it_clock and from it_sigev_notify."),

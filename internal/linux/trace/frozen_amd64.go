@@ -86,11 +86,14 @@ type SignalInfo [16]uint64
 func (i SignalInfo) Signal() unix.Signal { return unix.Signal(uint32(i[0])) }
 
 // Queued returns the signals that wait for a stopped thread, or with shared those that wait for its process.
-func (t Thread) Queued(shared bool) (all []SignalInfo, err error) {
+func (t Thread) Queued(shared bool) ([]SignalInfo, error) { return t.QueuedAfter(shared, 0) }
+
+// QueuedAfter is Queued without some number of the oldest signals.
+func (t Thread) QueuedAfter(shared bool, skipped int) (all []SignalInfo, err error) {
 	request := struct {
 		from         uint64
 		flags, count uint32
-	}{count: 1}
+	}{from: uint64(skipped), count: 1}
 	if shared {
 		request.flags = unix.PTRACE_PEEKSIGINFO_SHARED
 	}

@@ -27,6 +27,22 @@ func readClocks(pid int) (Clocks, error) {
 	return Clocks{host.Monotonic + offsets.Monotonic, host.Boot + offsets.Boot, host.Coarse + offsets.Monotonic}, err
 }
 
+// hasOffset reports whether a timer's clock is one that a time namespace shifts.
+func hasOffset(clock int32) bool {
+	return clock == unix.CLOCK_MONOTONIC || clock == unix.CLOCK_BOOTTIME
+}
+
+// readClock returns what a process would read now of any clock that drives timers.
+func readClock(pid int, clock int32) (time.Duration, error) {
+	if hasOffset(clock) {
+		now, err := readClocks(pid)
+		return now.of(clock), err
+	}
+	var now unix.Timespec
+	err := unix.ClockGettime(clock, &now)
+	return time.Duration(now.Nano()), os.NewSyscallError("clock_gettime", err)
+}
+
 // hostClocks returns those of the first time namespace, which the kernel itself uses.
 func hostClocks() (Clocks, error) {
 	offsets, err := clockOffsets(os.Getpid())

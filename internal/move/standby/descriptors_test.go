@@ -3,15 +3,12 @@
 package standby
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
-
-	"perch.example/perch/tests/known"
 )
 
 // copyEveryType is copyFiles for a volume that may have sockets and pipes.
@@ -36,6 +33,8 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "counting-timer-files", user: nobody},
 		{kind: "posix-timers", user: nobody},
 		{kind: "due-posix-timers", user: nobody},
+		{kind: "ordered-signals", user: nobody},
+		{kind: "taken-overruns", user: nobody},
 		{kind: "unix-listeners", user: nobody},
 		{kind: "unix-connections", user: nobody},
 		{kind: "unix-datagrams", user: nobody},
@@ -92,15 +91,4 @@ func TestAFrozenSourceHearsOfChangesUntilTheRelease(t *testing.T) {
 		}
 	}
 	k.mustMove()
-}
-
-func TestATimerKeepsTheOverrunsOfItsLastSignal(t *testing.T) {
-	k, c := startContainer(t, 0, compile(t, "descriptors"), "taken-overruns")
-	k.expectKept()
-	k.moveContainer(c)
-	var symptom error
-	if got := k.ask(); got != "kept" {
-		symptom = errors.New(got)
-	}
-	known.Fails(t, "move-forgets-a-timers-last-overruns", symptom)
 }

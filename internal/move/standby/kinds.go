@@ -95,10 +95,11 @@ func newKinds() []namedKind {
 		{"ids", ofTree{treeKind: new(nextIDKind)}},
 		{"children", new(orphanKind)},
 		{"watches on files", ofTree{treeKind: fileWatchKind{}}},
+		{"POSIX timers", new(timerKind)},
 		{"pending signals", new(signalKind)}, // They count against the user that the threads now are.
 		{"alarms", new(alarmKind)},
-		{"POSIX timers", new(timerKind)}, // Their signals come last, since an earlier one would swallow another sender's.
-		{"registers", new(registerKind)}, // This takes the stub away, so no later kind can make calls.
+		{"POSIX timers", new(timerStartKind)}, // New signals of theirs come last, since an earlier one would swallow another sender's.
+		{"registers", new(registerKind)},      // This takes the stub away, so no later kind can make calls.
 		{"vDSO", new(formerVDSOKind)},
 		{"clocks", ofRoot{new(clockKind)}},
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.

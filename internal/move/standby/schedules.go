@@ -3,7 +3,6 @@
 package standby
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +15,7 @@ import (
 type schedule hidden.Schedule
 
 func (s *Source) scheduleOf(found hidden.Schedule) (schedule, error) {
-	if !found.IsSet || found.Clock != unix.CLOCK_MONOTONIC && found.Clock != unix.CLOCK_BOOTTIME {
+	if !found.IsSet || !hasOffset(found.Clock) {
 		return schedule(found), nil
 	}
 	offsets, err := clockOffsets(s.pid)
@@ -26,6 +25,13 @@ func (s *Source) scheduleOf(found hidden.Schedule) (schedule, error) {
 
 // setting returns the arguments that set a timer of some clock. Both calls take the same flag.
 func (c schedule) setting(t *Standby, clock int32) (flags uint64, address uint64, _ error) {
+	isTooEarly, err := c.precedesBoot(t)
+	if err != nil {
+		return 0, 0, err
+	}
+	if isTooEarly && c.Clock == clock {
+		return 0, 0, refuse("a periodic timer has been due since before this host started")
+	}
 	value := c.End
 	flags = unix.TIMER_ABSTIME
 	if c.IsSet && c.Clock != clock { // It was given a relative time, which setting the time of day must not change.
@@ -35,14 +41,24 @@ func (c schedule) setting(t *Standby, clock int32) (flags uint64, address uint64
 		}
 		value, flags = c.End-now.Monotonic, 0
 		if value < 0 && c.Interval != 0 { // Only an absolute time can lie in the past.
-			var day unix.Timespec
-			if err := unix.ClockGettime(clock, &day); err != nil {
-				return 0, 0, os.NewSyscallError("clock_gettime", err)
+			day, err := readClock(t.pid, clock)
+			if err != nil {
+				return 0, 0, err
 			}
-			value, flags = value+time.Duration(day.Nano()), unix.TIMER_ABSTIME
+			value, flags = value+day, unix.TIMER_ABSTIME
 		}
 	}
 	return flags, c.place(t.stub, value), nil
+}
+
+// precedesBoot reports whether a periodic timer's end is before the start of the target's own clock. Linux would put it at that
+// start, and so lose ticks and their phase.
+func (c schedule) precedesBoot(t *Standby) (bool, error) {
+	if !c.IsSet || c.Interval == 0 || !hasOffset(c.Clock) {
+		return false, nil
+	}
+	offsets, err := clockOffsets(t.pid)
+	return c.End < offsets.of(c.Clock), err
 }
 
 // place returns the address of a struct itimerspec.

@@ -4,7 +4,6 @@ package standby
 
 import (
 	"cmp"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -72,7 +71,7 @@ func (signalKind) send(s *Source) error {
 		if pending != 0 {
 			return refuse("the signals %#x wait without their details", pending)
 		}
-		queues = append(queues, signalQueue{ownID, slices.DeleteFunc(signals, isTimersOwn)})
+		queues = append(queues, signalQueue{ownID, signals})
 		return nil
 	}
 	if err := read(s.pid, 0, s.process.Pending); err != nil {
@@ -97,7 +96,14 @@ func (signalKind) receive(t *Standby) error {
 		if err := th.recall(); err != nil {
 			return err
 		}
+		cursor := queueCursor{tid: th.tid, isShared: q.Thread == 0}
 		for _, info := range q.Signals {
+			if id, isTimers := timerOf(info); isTimers {
+				if err := cursor.fire(t, id); err != nil {
+					return err
+				}
+				continue
+			}
 			details := t.stub.place(bytesOf(&info))
 			if q.Thread == 0 {
 				t.stub.add(unix.SYS_RT_SIGQUEUEINFO, uint64(t.ownPID), uint64(info.Signal()), details)

@@ -86,6 +86,7 @@ type Standby struct {
 	mapped         targetFiles
 	keys           protectionKeys
 	handlers       *[64]signalAction
+	timers         map[int32]*standbyTimer
 	descriptors    *descriptorReceiver
 	watchers       []emptyWatcher
 	rings          map[int]*ringCopy

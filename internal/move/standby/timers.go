@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/hidden"
-	"perch.example/perch/internal/linux/trace"
 )
 
-// timerKind carries the timers of timer_create. A timer whose signal waits is not given that signal, but fires again at once.
-// So the signal is the timer's own, and the copy's kernel counts its overruns.
+// timerKind makes the timers of timer_create, and sets none. A timer whose signal waits is not given that signal: signalKind has
+// it fire again, at that place in the queue. So the signal is the timer's own, and the copy's kernel counts its overruns.
+// timerStartKind then sets the rest.
 type timerKind struct{}
 
 // mostTimerIDs bounds the freeze's work, since the copy reaches an id by making every timer before it. Each takes a microsecond.
@@ -34,7 +34,20 @@ type posixTimer struct {
 	Maker int
 	// Schedule of a timer of processor time has the time that is left as its end.
 	Schedule schedule
+	// LastOverruns are what timer_getoverrun gives.
+	LastOverruns int64
 }
+
+// A standbyTimer is a timer that the standby has made.
+type standbyTimer struct {
+	posixTimer
+	// left is the time that it had left by then, which is negative if it was due.
+	left      time.Duration
+	isStarted bool
+}
+
+// toThread is SIGEV_THREAD_ID, and silent is SIGEV_NONE.
+const toThread, silent = 4, 1
 
 // A timerEvent is a struct sigevent.
 type timerEvent struct {
@@ -74,7 +87,6 @@ func (timerKind) send(s *Source) error {
 const clockTypeBits, clockOfThread, clockOfRunTime = 3, 4, 2
 
 func (s *Source) describeTimer(found hidden.PosixTimer) (timer posixTimer, err error) {
-	const toThread = 4 // This is SIGEV_THREAD_ID.
 	timer = posixTimer{ID: found.ID, Clock: found.Clock, Event: timerEvent{Value: found.Value, Signal: found.Signal, Notify: found.Notify}}
 	if found.Notify&toThread != 0 {
 		timer.Event.Receiver = found.Receiver
@@ -85,6 +97,7 @@ func (s *Source) describeTimer(found hidden.PosixTimer) (timer posixTimer, err e
 	case found.Clock == unix.CLOCK_REALTIME_ALARM || found.Clock == unix.CLOCK_BOOTTIME_ALARM:
 		return timer, refuse("timer %d would wake its machine", found.ID)
 	case found.Clock >= 0:
+		timer.LastOverruns = found.LastOverruns
 		timer.Schedule, err = s.scheduleOf(found.Schedule)
 		return timer, err
 	case found.HasSignal:
@@ -112,13 +125,6 @@ func (s *Source) timeUsedFor(timer hidden.PosixTimer) (time.Duration, error) {
 	return 0, refuse("timer %d counts the processor time of another process, or of a thread that has ended", timer.ID)
 }
 
-// isTimersOwn reports whether a signal that waits has come from a POSIX timer, and so is left for that to send again. The witness
-// refuses one that only says so, as after a move by CRIU.
-func isTimersOwn(info trace.SignalInfo) bool {
-	const fromTimer = -2 // This is SI_TIMER.
-	return int32(info[1]) == fromTimer
-}
-
 func (timerKind) receive(t *Standby) error {
 	if !t.frozen {
 		return nil
@@ -130,11 +136,20 @@ func (timerKind) receive(t *Standby) error {
 	if err := m.create(t); err != nil {
 		return err
 	}
-	// Those that have come due fire as they are set, and so queue their signals in this order.
-	slices.SortStableFunc(m.Timers, func(a, b posixTimer) int { return cmp.Compare(a.Schedule.End, b.Schedule.End) })
+	t.timers = make(map[int32]*standbyTimer, len(m.Timers))
+	readings := map[int32]time.Duration{}
 	for _, timer := range m.Timers {
-		if err := timer.set(t); err != nil {
-			return err
+		clock := timer.Schedule.Clock
+		if _, isRead := readings[clock]; !isRead {
+			now, err := readClock(t.pid, clock)
+			if err != nil {
+				return err
+			}
+			readings[clock] = now
+		}
+		t.timers[timer.ID] = &standbyTimer{posixTimer: timer, left: timer.Schedule.End}
+		if timer.Clock >= 0 {
+			t.timers[timer.ID].left -= readings[clock]
 		}
 	}
 	return t.stub.run(t.pid)
@@ -172,17 +187,4 @@ func (timer *posixTimer) create(t *Standby) error {
 		return nil
 	}
 	return t.stub.run(maker.tid)
-}
-
-func (timer *posixTimer) set(t *Standby) error {
-	if !timer.Schedule.IsSet {
-		return nil
-	}
-	if timer.Clock < 0 {
-		t.stub.add(unix.SYS_TIMER_SETTIME, uint64(timer.ID), 0, timer.Schedule.place(t.stub, timer.Schedule.End), 0)
-		return nil
-	}
-	flags, setting, err := timer.Schedule.setting(t, timer.Clock)
-	t.stub.add(unix.SYS_TIMER_SETTIME, uint64(timer.ID), flags, setting, 0)
-	return err
 }

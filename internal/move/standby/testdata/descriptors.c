@@ -71,6 +71,10 @@ static long seconds_left(int timer) {
 	return left.it_value.tv_sec;
 }
 
+static void await_pending(int signal) {
+	for (sigset_t waiting; sigpending(&waiting), !sigismember(&waiting, signal);) {}
+}
+
 static void posix_timers(void) {
 	static int of_thread;
 	sigset_t set;
@@ -88,7 +92,7 @@ static void posix_timers(void) {
 	run(new_worker(), watch_self);
 	for (;;) {
 		CHECK(!setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1}}, 0));
-		for (sigset_t waiting; sigpending(&waiting), !sigismember(&waiting, SIGALRM);) {}
+		await_pending(SIGALRM);
 		int first = new_timer(CLOCK_MONOTONIC, (struct sigevent){.sigev_signo = SIGALRM, .sigev_value.sival_int = 7}, (struct itimerspec){{}, {0, 1}});
 		long began = nanoseconds(CLOCK_MONOTONIC);
 		int second = new_timer(CLOCK_MONOTONIC, alarm, (struct itimerspec){{0, 1000000}, {0, 1000}});
@@ -106,12 +110,74 @@ static void posix_timers(void) {
 	}
 }
 
+// overrun_timer takes the first signal of a timer whose clock has passed three of its ticks.
+static int overrun_timer(struct sigevent event) {
+	sigset_t set = only(event.sigev_signo);
+	int timer = new_timer(CLOCK_REALTIME, event, (struct itimerspec){});
+	CHECK(!syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &(struct itimerspec){{9000}, {time(0) - 20000}}, 0) && sigwaitinfo(&set, 0) > 0);
+	return timer;
+}
+
 static void taken_overruns(void) {
-	sigset_t set;
-	int timer = new_timer(CLOCK_REALTIME, (struct sigevent){.sigev_signo = SIGRTMIN}, (struct itimerspec){});
-	sigemptyset(&set), sigaddset(&set, SIGRTMIN), sigprocmask(SIG_BLOCK, &set, 0);
-	CHECK(!syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &(struct itimerspec){{900}, {time(0) - 2000}}, 0) && sigwaitinfo(&set, 0) > 0);
-	FOR_EACH_QUESTION CHECK(syscall(SYS_timer_getoverrun, timer) == 2);
+	static int of_thread;
+	sigset_t set = only(SIGRTMIN);
+	sigaddset(&set, SIGUSR1), sigprocmask(SIG_BLOCK, &set, 0);
+	int of_process = overrun_timer((struct sigevent){.sigev_signo = SIGRTMIN});
+	void signal_self(void) { of_thread = overrun_timer((struct sigevent){.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR1, ._sigev_un._tid = gettid()}); }
+	run(new_worker(), signal_self);
+	FOR_EACH_QUESTION {
+		CHECK(syscall(SYS_timer_getoverrun, of_process) == 2 && syscall(SYS_timer_getoverrun, of_thread) == 2);
+		CHECK(seconds_left(of_process) > 3000 && seconds_left(of_process) <= 7000 && sigtimedwait(&set, 0, &no_wait) < 0);
+	}
+}
+
+// Its timer's next signal waits already.
+static void overruns_of_a_due_timer(void) {
+	sigset_t set = only(SIGRTMIN);
+	sigprocmask(SIG_BLOCK, &set, 0);
+	int timer = new_timer(CLOCK_MONOTONIC, (struct sigevent){.sigev_signo = SIGRTMIN}, (struct itimerspec){{0, 1000000}, {0, 1}});
+	siginfo_t info;
+	CHECK(!usleep(3000) && sigwaitinfo(&set, &info) > 0 && info.si_overrun > 0);
+	await_pending(SIGRTMIN);
+	FOR_EACH_QUESTION CHECK(syscall(SYS_timer_getoverrun, timer) == info.si_overrun);
+}
+
+// Its timer's signal waits, and steps of the time of day must not move its ticks.
+static void due_relative_timer(void) {
+	sigset_t set = only(SIGRTMIN);
+	sigprocmask(SIG_BLOCK, &set, 0);
+	new_timer(CLOCK_REALTIME, (struct sigevent){.sigev_signo = SIGRTMIN}, (struct itimerspec){{900}, {0, 1}});
+	await_pending(SIGRTMIN);
+	FOR_EACH_QUESTION {}
+}
+
+// Timers of two clocks and sigqueue take turns under one number, for the process and for its thread. Later timers have earlier ends.
+static void ordered_signals(void) {
+	enum { signals = 12 };
+	sigset_t set = only(SIGRTMIN);
+	sigprocmask(SIG_BLOCK, &set, 0);
+	for (;;) {
+		for (int i = 0; i < signals; i++) {
+			int is_own = i < signals / 2; // A thread takes its own first.
+			if (i % 3 == 2) {
+				CHECK(!(is_own ? pthread_sigqueue(pthread_self(), SIGRTMIN, (union sigval){i}) : sigqueue(getpid(), SIGRTMIN, (union sigval){i})));
+				continue;
+			}
+			struct sigevent event = {.sigev_notify = is_own ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = SIGRTMIN, .sigev_value = {i}, ._sigev_un._tid = gettid()};
+			clockid_t clock = i % 3 ? CLOCK_MONOTONIC : CLOCK_REALTIME;
+			int timer = new_timer(clock, event, (struct itimerspec){});
+			struct itimerspec left, past = {{}, {nanoseconds(clock) / 1000000000 - i - 1}};
+			CHECK(!syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &past, 0));
+			do CHECK(!syscall(SYS_timer_gettime, timer, &left));
+			while (left.it_value.tv_nsec);
+		}
+		await_question();
+		for (int i = 0; i < signals; i++) {
+			siginfo_t info;
+			CHECK(sigtimedwait(&set, &info, &no_wait) > 0 && info.si_int == i);
+		}
+		CHECK(sigtimedwait(&set, 0, &no_wait) < 0);
+	}
 }
 
 // Its timers come due at every moment of a freeze, and each must fire once.
@@ -579,6 +645,10 @@ int main(int argc, char **argv) {
 	KIND(counting_timer_files);
 	KIND(posix_timers);
 	KIND(due_posix_timers);
+	KIND(ordered_signals);
+	KIND(taken_overruns);
+	KIND(overruns_of_a_due_timer);
+	KIND(due_relative_timer);
 	KIND(unix_listeners);
 	KIND(unix_connections);
 	KIND(unix_datagrams);
@@ -598,7 +668,6 @@ int main(int argc, char **argv) {
 	KIND(process_files);
 	KIND(ring);
 	KIND(file_ring);
-	KIND(taken_overruns);
 	KIND(fifo_between_readers);
 	KIND(daemons_streams);
 	KIND(removed_semaphores);

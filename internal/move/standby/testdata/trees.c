@@ -14,6 +14,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -180,7 +181,32 @@ static void zombies(void) {
 	FOR_EACH_QUESTION {
 		check_zombie(exited, CLD_EXITED, 200, 1000), check_zombie(killed, CLD_KILLED, SIGKILL, 0), check_zombie(crashed, CLD_KILLED, SIGSEGV, 0);
 		CHECK(child_signals == 0 && getsid(exited) == exited);
+		siginfo_t first;
+		CHECK(!waitid(P_ALL, 0, &first, WEXITED | WNOWAIT) && first.si_pid == exited);
 	}
+}
+
+// A wait for any child gives the eldest that has ended. The younger ends at the second question.
+static void ordered_children(void) {
+	siginfo_t info;
+	int elder = make_zombie(0, 0, 0), younger = fork();
+	if (!younger) pause();
+	FOR_EACH_QUESTION {
+		if (count == 2) CHECK(!kill(younger, SIGKILL) && !waitid(P_PID, younger, &info, WEXITED | WNOWAIT));
+		CHECK(!waitid(P_ALL, 0, &info, WEXITED | WNOWAIT) && info.si_pid == elder);
+	}
+}
+
+static void costly_zombie(void) {
+	enum { faults = 500 };
+	int pid = fork();
+	if (!pid) {
+		char *memory = mmap(0, page, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+		for (int i = 0; i < faults; i++) *memory = 1, madvise(memory, page, MADV_DONTNEED);
+		_exit(0);
+	}
+	struct rusage used;
+	FOR_EACH_QUESTION CHECK(!syscall(SYS_waitid, P_PID, pid, &(siginfo_t){0}, WEXITED | WNOWAIT, &used) && used.ru_minflt >= faults);
 }
 
 // Its parent has yet to ask whether a child has been continued.
@@ -423,6 +449,8 @@ int main(int argc, char **argv) {
 	KIND(sessions);
 	KIND(subreaper);
 	KIND(zombies);
+	KIND(ordered_children);
+	KIND(costly_zombie);
 	KIND(continued);
 	KIND(shared_files);
 	KIND(threads_children);
