@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -45,7 +46,7 @@ var checks = []check{
 	{at: beforeCRIU, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
 	{at: beforeCRIU, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
 	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
-	{at: running, tree: confirmed(checkFitsArchitecture), remedy: "move it cold"},
+	{at: running, tree: func(Tree) error { return checkArchitecture(runtime.GOARCH) }, remedy: "move it cold"},
 	{at: paused, tree: checkProcessorState},
 	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere"},
 	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere"},

@@ -59,7 +59,7 @@ func Check(ctx context.Context) (warnings []string, err error) {
 		return warnings, err
 	}
 	if !trace.Supported {
-		warnings = append(warnings, "this is not x86-64, so CRIU carries every task, with all its memory in the freeze, and more tasks are refused")
+		warnings = append(warnings, "this is not x86-64, so programs and containers can move only cold")
 	}
 	return append(warnings, kernelWarnings(running)...), checkKernel(ctx)
 }
