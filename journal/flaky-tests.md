@@ -250,7 +250,13 @@ It now mutes the source as the target restores, and waits until the source has c
 |---|---|---|
 | `TestAProcessIsBusyWhileItMayHaveAnIDInHand` | A change to SQLite's detection had not been run against it. It failed every time. | 698fd333 |
 | `TestAKilledAddWithholdsNoLaterDiscard` | It takes the first use of its context for the first call to the store. A new wait for the agent used the context before that. It failed every time. | That wait uses the context only if it must wait. The test is unchanged. |
-| `move-loses-a-timer-that-is-due` | Starved. It ran out of its 80 s in the run's first minute and a half, beside emulated guests, with 19% stolen. Every job then took about twice as long as in the run before, and those of later minutes took less. | None. It takes 30 s, and its limit stands. |
+| `move-loses-a-timer-that-is-due` | Starved. It ran out of its 80 s in the run's first minute and a half, beside emulated guests, with 19% stolen. Every job then took about twice as long as in the run before, and those of later minutes took less. | Its limit stands, and it [now does less](#a-script-that-asked-after-every-move) between moves. |
+
+## A script that asked after every move
+
+We looked for a stall in `move-loses-a-timer-that-is-due`, and the stamps showed none. On shared cores a move took 0.3 s, with a freeze of 90 ms, and the set-up 3 s. The rest went to the question after each move, which started a Python task and took 0.2 s. Under load all of these grew alike.
+
+The program keeps its fault, so it is now asked once, at the end. The 20 moves, the program and the limit of 80 s are unchanged. Three alternate runs on one shared core took 29 to 36 s before, and 23 to 27 s after. Stolen time was not recorded. That is more room and no guarantee: a machine that is three times slower than that one core still runs out of time.
 
 ## Three failures of one quiet run
 

@@ -62,6 +62,8 @@ A target without randomized addresses is refused too. It would put new mappings 
 On other processors than x86-64, the state that takes calls in a restored process is looked for in the running task. `TestStateIsCarried` was run in an x86 build with the `_other.go` files, by an overlay.
 At first every row that was not refused aborted in its restore, since the mending of divided areas needed such calls. Then 23 rows passed, 56 were refused before the freeze, 6 aborted after it, and 12 moved but failed their own check, of signals, waits, edges or areas. Those 18 are not mended.
 
+So every live move is now refused there, and that search for state is gone (its last form is `criu/architecture.go` at 82e473d9). A longer list could not make it safe. Whether a thread is in an endless wait, or an edge has been told, is known only in the freeze, and almost every server has both. Nothing has been run on arm64 itself, so the cold move that the refusal suggests is untested there too.
+
 ## Clocks
 
 The coarse clock lags by up to a tick, and hosts tick at different moments, so it could go back. The standby now waits for it. That costs nothing on one machine, and at most a tick between two.
@@ -75,6 +77,10 @@ The coarse clock lags by up to a tick, and hosts tick at different moments, so i
 | Add a correction in a former vDSO | It misses direct system calls, and each program that the task starts later. One jump would become a lasting disagreement within the task. |
 
 So it needs a third offset in Linux.
+
+The proof is in `kernel/time/posix-timers.c`, where `posix_get_monotonic_raw` and `posix_get_monotonic_timespec` both call `timens_add_monotonic`. Call a host's drift its raw clock less its monotonic one. Every process on it reads that same drift, whatever its offset. Across a move, the raw clock therefore advances by what the monotonic one does, plus the target's drift less the source's. Where that difference is −52 s, the raw clock holds only if the monotonic one gains 52 s, by a jump or by a freeze that long. No call sets the raw clock, and to change the drift would slew the whole target.
+
+`rdtsc` has no offset at all outside a virtual machine. `PR_SET_TSC` can make it fault, but then a tracer would have to answer each reading for the rest of the task's life, and the vDSO's clocks use it too.
 
 ## A newcomer's first steps
 
