@@ -29,3 +29,9 @@ What is left:
 ## Tests
 
 `TestASignalAfterTheLastRoundKeepsTheTaskWhereItIs` holds the target's mover after its restore, under each engine. Without the watch it never sees the source resume. `TestASignalAfterTheLastRoundIsCarried` is still expected to fail.
+
+## A second look
+
+Nothing new closes the window after the release, so the proof above stands.
+
+A signal to a single thread could be found, and that is not built. The watch would need every thread's mask as of the stop, which lengthens each freeze, and again at each look. Only `tgkill` from outside the task sends such a signal: `kill` with a thread's id goes to the whole process, and is watched.
