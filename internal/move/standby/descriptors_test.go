@@ -35,6 +35,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "due-posix-timers", user: nobody},
 		{kind: "ordered-signals", user: nobody},
 		{kind: "taken-overruns", user: nobody},
+		{kind: "overrun-ticks", user: nobody},
 		{kind: "unix-listeners", user: nobody},
 		{kind: "unix-connections", user: nobody},
 		{kind: "unix-datagrams", user: nobody},

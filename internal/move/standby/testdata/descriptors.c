@@ -131,6 +131,29 @@ static void taken_overruns(void) {
 	}
 }
 
+// Each timer has overruns, and their next ticks fall all through a freeze. Every tick is counted once.
+static void overrun_ticks(void) {
+	enum { timers = 24, period = 96000000 };
+	long began[timers], counted[timers] = {};
+	sigset_t set;
+	sigfillset(&set), sigprocmask(SIG_BLOCK, &set, 0);
+	for (int i = 0; i < timers; i++) {
+		int timer = new_timer(CLOCK_MONOTONIC, (struct sigevent){.sigev_signo = SIGRTMIN + i}, (struct itimerspec){});
+		began[i] = nanoseconds(CLOCK_MONOTONIC) - i * (period / timers);
+		CHECK(!syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &(struct itimerspec){{0, period}, {began[i] / 1000000000, began[i] % 1000000000}}, 0));
+	}
+	FOR_EACH_QUESTION {
+		CHECK(!usleep(2 * period / 1000));
+		for (int i = 0; i < timers; i++) {
+			siginfo_t info;
+			long least = 1 + (nanoseconds(CLOCK_MONOTONIC) - began[i]) / period;
+			set = only(SIGRTMIN + i);
+			CHECK(sigtimedwait(&set, &info, &long_wait) > 0 && (counted[i] += 1 + info.si_overrun) >= least);
+			CHECK(counted[i] <= 1 + (nanoseconds(CLOCK_MONOTONIC) - began[i]) / period);
+		}
+	}
+}
+
 // Its timer's next signal waits already.
 static void overruns_of_a_due_timer(void) {
 	sigset_t set = only(SIGRTMIN);
@@ -647,6 +670,7 @@ int main(int argc, char **argv) {
 	KIND(due_posix_timers);
 	KIND(ordered_signals);
 	KIND(taken_overruns);
+	KIND(overrun_ticks);
 	KIND(overruns_of_a_due_timer);
 	KIND(due_relative_timer);
 	KIND(unix_listeners);
