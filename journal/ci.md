@@ -97,3 +97,20 @@ The counts come from the records that `perf_event_open` gives a profiler, for ea
 What those records cost the benchmark was not measured. The limits are today's costs, so they only keep a move from getting dearer. They miss the look at other processes, which was 0.6's largest cost, and which starts nothing.
 
 A closer packing of jobs, which by arithmetic saves a minute, is commit 3e075b0e. It was taken out again at once, since it has had no whole run. Cherry-pick it to go on.
+
+## Builds first, then the long scripts
+
+A fault script ends itself after 58 s or so. The queue starts the longest jobs first, so the two dozen scripts that take over 20 s always ran in the first minute, beside some 800 to 3,100 CPU-seconds of compiling.
+We had thought that `SCHED_IDLE` made that harmless. These are the seconds of two scripts in five runs, with the time stolen in their minute.
+
+| Stolen | `move-loses-a-timer-that-is-due` (limit 80) | `criu-moves-ordinary-programs` (limit 58) |
+|---|---|---|
+| 5% | 24 | 22 |
+| 6% | 33 | 28 |
+| 7% | 33 | 27 |
+| 11%, beside other work | 44 | 31 |
+| 17% | 79, and 82 with the other runc | 49 |
+
+In a sixth run, beside much other work and with 25% stolen, eleven of those scripts ran out of time. Short scripts have run for minutes under as much theft, and none failed.
+So the run now has stages: every build, then the long scripts with two cores each, then the rest. No limit has changed. It replaces the orderings of builds and audits.
+Raising the limits would have been simpler, but would hide a script that has become slower.

@@ -16,6 +16,17 @@ import (
 // jobLimit ends a job that has no limit of its own, or whose limit has failed.
 const jobLimit = 35 * time.Minute
 
+// Most jobs are of stage 0. Two kinds go before them (journal/ci.md).
+const (
+	// buildStage keeps compilers from tests. Even at the lowest priority they slow them, through the kernel's locks and
+	// the hypervisor.
+	buildStage = -2
+	// longScriptStage gives a half-empty machine to the scripts that have the least room under their own time limits.
+	longScriptStage = -1
+	// longScript is a third of a script's usual limit.
+	longScript = 20 * time.Second
+)
+
 // A plan is the jobs of one run.
 type plan struct {
 	options
@@ -33,8 +44,6 @@ type plan struct {
 	maySkip *regexp.Regexp
 
 	buildPerch, buildReleases *queue.Job
-	// undisturbed names the jobs that must not share their cores even with those in the background.
-	undisturbed []string
 }
 
 // newPlan plans a run in the current directory, which must be the top of the checkout.
@@ -62,40 +71,12 @@ func newPlan(o options, tools string, cores int) (*plan, error) {
 			return nil, err
 		}
 	}
-	p.order()
 	return p, nil
-}
-
-// firstBuilds lead to long jobs, or to ones that need the whole machine, which is cheapest to clear early.
-var firstBuilds = []string{"build:tests", "build:current-runc-tests", "build:race"}
-
-// order makes the builds that most jobs wait for go first, and the undisturbed jobs wait for every build.
-func (p *plan) order() {
-	var background, first []*queue.Job
-	for _, job := range p.jobs {
-		if job.Need != queue.Background {
-			continue
-		}
-		background = append(background, job)
-		if job == p.buildPerch || job == p.buildReleases || slices.Contains(firstBuilds, job.Name) {
-			first = append(first, job)
-		}
-	}
-	for _, job := range background {
-		if !slices.Contains(first, job) {
-			job.After = append(job.After, first...)
-		}
-	}
-	for _, job := range p.jobs {
-		if slices.Contains(p.undisturbed, job.Name) {
-			job.After = slices.Concat(job.After, background)
-		}
-	}
 }
 
 // background returns a job that reads no clock.
 func (p *plan) background(name string, command ...string) *queue.Job {
-	return &queue.Job{Name: name, Command: command, Need: queue.Background, Estimate: p.times.estimate(name)}
+	return &queue.Job{Name: name, Command: command, Need: queue.Background, Stage: buildStage, Estimate: p.times.estimate(name)}
 }
 
 // test returns a job that has cores, and as root its own disk and /run.

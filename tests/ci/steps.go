@@ -83,6 +83,9 @@ func (p *plan) faultScripts() error {
 			if script.Cores == 0 {
 				job.Need = p.times.need(job.Name, queue.Medium)
 			}
+			if p.times[job.Name].seconds >= longScript.Seconds() {
+				job.Stage, job.Need.Slots = longScriptStage, max(job.Need.Slots, queue.Medium.Slots)
+			}
 			p.offer(job)
 		}
 	}
@@ -141,7 +144,6 @@ func (p *plan) audits() error {
 	}
 	for _, job := range jobs {
 		job.After = []*queue.Job{p.buildPerch}
-		p.undisturbed = append(p.undisturbed, job.Name)
 		p.offer(job)
 	}
 	return nil

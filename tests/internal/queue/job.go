@@ -19,6 +19,8 @@ type Job struct {
 	// Limit is how long the job may run before it is killed. Zero means for ever.
 	Limit time.Duration
 
+	// Stage keeps the job waiting until every job of a lower stage has ended.
+	Stage int
 	// After holds jobs that must have ended first, whatever their outcomes.
 	After []*Job
 	// Judge reads the command's exit code and output. Without one, the job passes if the code is 0.

@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +21,8 @@ import (
 const (
 	CoresPerSet  = 4
 	slotsPerCore = 4
-	// coresPerBackgroundJob keeps builds from all finishing late together. Each of them can use many cores.
-	coresPerBackgroundJob = 8
+	// coresPerBackgroundJob keeps too many builds from running at once. Each of them can use many cores.
+	coresPerBackgroundJob = 4
 )
 
 // A Queue holds the jobs that wait for cores, and those that have them.
@@ -139,8 +141,12 @@ func (q *Queue) place(now time.Time) []placement {
 	var placed []placement
 	var left []*Job
 	reserved := map[*set]time.Time{}
+	stage := q.stage()
 	for _, job := range q.waiting {
-		cores := q.take(job, now, reserved)
+		var cores []int
+		if job.Stage == stage {
+			cores = q.take(job, now, reserved)
+		}
 		if cores == nil {
 			left = append(left, job)
 			continue
@@ -150,6 +156,15 @@ func (q *Queue) place(now time.Time) []placement {
 	}
 	q.waiting = left
 	return placed
+}
+
+// stage returns the lowest that has a job left.
+func (q *Queue) stage() int {
+	lowest := math.MaxInt
+	for _, job := range slices.AppendSeq(slices.Clone(q.waiting), maps.Keys(q.running)) {
+		lowest = min(lowest, job.Stage)
+	}
+	return lowest
 }
 
 // take gives a job its cores. It returns nil if the job must wait.

@@ -72,6 +72,10 @@ func TestJobsStartInTurn(t *testing.T) {
 			4, []*Job{job("lint", Background, 9), job("a", Alone(4), 1)},
 			map[string]int{"lint": 0, "a": 0},
 		},
+		"a stage waits for all of the one before, though cores are free": {
+			8, []*Job{job("test", Light, 9), {Name: "lint", Stage: -2, Estimate: 3 * time.Second}, {Name: "script", Need: Light, Stage: -1, Estimate: 4 * time.Second}},
+			map[string]int{"lint": 0, "script": 3, "test": 7},
+		},
 		"only a job that ends in time passes a wide one": {
 			8, []*Job{
 				build, job("first", Alone(4), 10), job("audit", Alone(8), 20, build),
