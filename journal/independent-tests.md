@@ -14,7 +14,7 @@ Those of `kinds.c` leave datagrams, messages and events unread, and keep timers,
 
 | What | Engine | Commit | How | Fixed in |
 |---|---|---|---|---|
-| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | [In part](bugs/stop-cuts-a-print-short.md) |
+| **A blocked `write` that is half done returns a short count,** though the program has no handler. Python with `PYTHONUNBUFFERED` ignores that: its `print` delivered 65,537 of 1,000,000 bytes, and it exited with 0. `MSG_WAITALL` ends early too. | Both | 7ed63a2b | Asking what else a stop does to a call; `move-cuts-a-blocked-write-short` | [Nearly all](bugs/stop-cuts-a-transfer-short.md) |
 | **A timerfd that is due, and whose interrupt has yet to run, never fires.** It was lost after 7 moves, and after 17. | Standby | ee4dbecc | Reading what the comparison leaves to the engine; `move-stops-a-timerfd-that-is-due` | 9dc4397c |
 | **A child that has failed with 128 is collected as a success,** and 255 becomes 127. The news of a continued child is lost. | CRIU | ee4dbecc | `zombies` and `stops` | 24949d17 |
 | **Forked workers swell from 58 to 299 MiB** if they share written pages of a private mapping whose file is still open. It was a regression. | CRIU | 14a9c8a0 | Reading that fix | 1a32ea92 |

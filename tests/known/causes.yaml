@@ -604,7 +604,7 @@ starting-gateway-exits-at-a-restore: lost-history
 starting-gateway-hangs-after-a-restore: lost-history
 starting-gateway-leaves-lost-tasks: lost-history
 step-outlives-its-agent: half-done
-stop-cuts-a-print-short: side-effect
+stop-cuts-a-transfer-short: side-effect
 stop-cuts-last-bytes: timer
 stop-during-a-criu-move: race
 stop-makes-an-unread-event: side-effect

@@ -13,11 +13,13 @@ bugs:
     text: >-
       A directory in which a program has only looked files up stays behind, so after a move it reads the target's files. Declare it with `perch run --volume`.
     scripts: [undeclared-directory-stays-behind]
-  - name: move-cuts-a-blocked-write-short
+  - name: move-can-still-cut-a-transfer-short
     kind: lost data
     text: >-
-      A live move, like any stop, ends a blocked `write` or `send` that is partly done, and a `recv` with `MSG_WAITALL`, with a short count. A program that ignores the count loses the rest, as Python's `print` does under `PYTHONUNBUFFERED`. Such a Python is not stopped while it waits in a long print, but [one that has just begun](journal/bugs/stop-cuts-a-print-short.md) is still cut short. Buffer its output, or move it cold.
-    scripts: [move-cuts-a-blocked-write-short]
+      A blocked `write` that is partly done returns a short count if its mover is killed just as it stops that thread. So do [a few rare calls](journal/bugs/stop-cuts-a-transfer-short.md#what-remains) at any live move, such as `pwritev2` to a pipe. A program that ignores the count loses the rest. Write the rest, as after any signal.
+    tests:
+      - {package: internal/linux/trace, name: TestATransferSurvivesATracerThatEndsAtOnce}
+      - {package: internal/linux/trace, name: TestAStopCutsNoRareTransferShort}
   - name: one-reverted-replica-loses-commits
     kind: lost data
     text: >-

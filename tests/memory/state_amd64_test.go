@@ -44,7 +44,7 @@ func TestStateIsCarried(t *testing.T) {
 		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
 		told_parent unused_signal advised_flock overruns threads_timer narrowed reserved protection_keys tile_permission
 		divided_areas new_divided_areas
-		chosen_interfaces icmp_errors watch_flags endless_waits parent_told_late steered_port
+		chosen_interfaces icmp_errors watch_flags endless_waits blocked_transfers parent_told_late steered_port
 		socket_pairs unix_clients threads_stops named_semaphore waiting_client ended_client openers_link unnamed_file idle_terminal
 		threads_link shared_code staged_shared_code javas_inherited_child route_watcher idle_ring handler_has_left_vdso
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
@@ -78,7 +78,7 @@ func TestFilesThatCRIUMakesAnewAreAsTheyWere(t *testing.T) {
 
 func TestWhatAMoveHasReplacedMovesAgain(t *testing.T) {
 	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring",
-		"login_keyring", "relinked_socket", "waiting_reader", "busy_log"} {
+		"login_keyring", "relinked_socket", "waiting_reader", "busy_log", "blocked_transfers"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {

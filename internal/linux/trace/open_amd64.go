@@ -60,14 +60,8 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	return file, nil
 }
 
-// stopPatience bounds the time for which some threads of a process wait for another to stop.
-const stopPatience = 250 * time.Millisecond
-
 // stop stops all of a process's threads, and counts them. Any others are ending. The first goes first, since an exec of its own could bring others unseen.
 func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
-	if err := AwaitPrint(pid); err != nil {
-		return 0, err
-	}
 	deadline := time.Now().Add(stopPatience)
 	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
 		return 0, err
@@ -94,9 +88,10 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			return stopped, cmp.Or(err, inHandler)
 		}
 		settled := len(*g)
+		var failure error // Every thread that has been interrupted must be settled, or its call would end early.
 		for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
 			if !isEnding(tid) {
-				return 0, err
+				failure = err
 			}
 		}
 		for _, t := range (*g)[settled:] {
@@ -104,8 +99,11 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			if err == nil {
 				stopped++
 			} else if !isEnding(int(t)) {
-				return 0, err
+				failure = cmp.Or(failure, err)
 			}
+		}
+		if failure != nil {
+			return 0, failure
 		}
 	}
 	return stopped, inHandler
@@ -145,6 +143,9 @@ func isEnding(tid int) bool {
 func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
+		return err
+	}
+	if err := t.finishTransfer(&regs); err != nil {
 		return err
 	}
 	err := t.leave(outside, stacks, deadline, &regs)

@@ -61,16 +61,19 @@ func (c Call) IsEndless() bool {
 // WaitsEndlessly reports whether its thread was stopped in such a call.
 func (c Context) WaitsEndlessly() bool { return callIn(&c.Regs).IsEndless() }
 
-// repeatInterrupted keeps some calls from failing because their thread was stopped.
-func (t Thread) repeatInterrupted(repeats func(Call) bool) error {
+// carryOnCall keeps the call of a thread that was running from ending because it was stopped.
+func (t Thread) carryOnCall() error {
 	var regs unix.PtraceRegs
 	if err := t.registers(unix.PTRACE_GETREGS, &regs); err != nil {
 		return err
 	}
-	return t.repeatIn(&regs, repeats)
+	if err := t.finishTransfer(&regs); err != nil {
+		return err
+	}
+	return t.repeatIn(&regs, Call.failsAtStop) // which had only just begun
 }
 
-// repeatIn is repeatInterrupted for a thread whose registers have been read.
+// repeatIn keeps some calls from failing because their thread was stopped.
 func (t Thread) repeatIn(regs *unix.PtraceRegs, repeats func(Call) bool) error {
 	if regs.Cs != longMode || -regs.Rax != uint64(unix.EINTR) || !repeats(callIn(regs)) {
 		return nil

@@ -19,9 +19,16 @@ func resultIn(*unix.PtraceRegs) uint64               { panic(unsupported) }
 func withCall(unix.PtraceRegs, Call) unix.PtraceRegs { panic(unsupported) }
 func rewound(unix.PtraceRegs) unix.PtraceRegs        { panic(unsupported) }
 
-func (Thread) repeatInterrupted(func(Call) bool) error { return nil }
+func (Thread) carryOnCall() error { return nil }
 
-func (Call) failsAtStop() bool { return false }
+// FinishTransfers finishes none but on x86-64.
+func FinishTransfers([]int) (bool, error) { return false, nil }
+
+// HasFinisher is never so.
+func HasFinisher(int) (bool, error) { return false, nil }
+
+// AddFinisher needs x86-64.
+func AddFinisher(int) error { return ErrUnfit }
 
 // WaitsEndlessly knows of no such call.
 func (Context) WaitsEndlessly() bool { return false }

@@ -4,6 +4,7 @@ package trace
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -124,19 +125,47 @@ func Hold(tids []int, until time.Time) (failure error) {
 	defer tracing.RUnlock()
 	var seized group
 	_ = seized.seize(tids, 0) // Any other has ended, or has another tracer.
-	var held []Thread
+	var held, slow []Thread
 	for _, t := range seized {
 		stop, err := t.waitUntil(until)
-		if err == nil && stop == requestedStop {
-			held, err = append(held, t), t.repeatInterrupted(Call.failsAtStop) // which had only just begun
-		} else if err == nil {
-			err = t.Detach(stop)
+		switch {
+		case errors.Is(err, errRunning):
+			slow, err = append(slow, t), nil
+		case err == nil && stop == requestedStop:
+			held, err = append(held, t), t.carryOnCall()
+		case err == nil:
+			err = errors.Join(t.carryOnCall(), t.Detach(stop))
 		}
 		failure = errors.Join(failure, err)
 	}
 	time.Sleep(time.Until(until))
 	for _, t := range held {
 		failure = errors.Join(failure, t.ptrace(unix.PTRACE_DETACH, 0))
+	}
+	return errors.Join(failure, releaseSlow(slow))
+}
+
+// stopPatience bounds the time for which some threads of a process wait for another to stop. Tests raise it.
+var stopPatience = 250 * time.Millisecond
+
+// releaseSlow lets each of some threads go as soon as it has stopped. They have been interrupted, and may only be waiting for a
+// processor, so their calls would end early if they were just dropped.
+func releaseSlow(slow []Thread) (failure error) {
+	for deadline := time.Now().Add(stopPatience); len(slow) > 0; {
+		if time.Now().After(deadline) {
+			return errors.Join(failure, errRunning)
+		}
+		slow = slices.DeleteFunc(slow, func(t Thread) bool {
+			stop, err := t.waitUntil(time.Now().Add(100 * time.Microsecond))
+			if errors.Is(err, errRunning) {
+				return false
+			}
+			if err == nil {
+				err = errors.Join(t.carryOnCall(), t.Detach(stop))
+			}
+			failure = errors.Join(failure, err)
+			return true
+		})
 	}
 	return failure
 }

@@ -75,7 +75,7 @@ func (t Thread) burst(deadline time.Time, regs *unix.PtraceRegs) (isAtCall bool,
 }
 
 // LeaveVDSO has some threads of a process that job control has stopped run out of the vDSO. They are then on their way back
-// to that stop. It returns [ErrInHandler] if one will return there.
+// to that stop. It returns [ErrInHandler] if one will return there. It does the work of [FinishTransfers] too, to save a pass.
 func LeaveVDSO(tids []int) error {
 	vdso, err := findVDSO(tids[0])
 	if errors.Is(err, ErrUnfit) { // It has none.
@@ -87,5 +87,10 @@ func LeaveVDSO(tids []int) error {
 	const timeout = 10 * time.Second // A thread may have to wait for its cgroup's next share of a processor.
 	var stacks stackReader
 	defer stacks.close()
-	return eachStopped(tids, func(d *detour) error { return d.thread.leave(vdso, &stacks, time.Now().Add(timeout), &d.regs) })
+	return eachStopped(tids, func(d *detour) error {
+		if err := d.thread.finishTransfer(&d.regs); err != nil {
+			return err
+		}
+		return d.thread.leave(vdso, &stacks, time.Now().Add(timeout), &d.regs)
+	})
 }

@@ -234,9 +234,6 @@ func (b *brake) stopOne(pid int, continued bool) error {
 	case s.tracer != 0 && unix.Tgkill(os.Getpid(), s.tracer, 0) != nil && unix.Kill(s.tracer, 0) == nil: // the throttle's may still be ending
 		return withRemedy(fmt.Errorf("process %q is being traced", s.name), "detach its debugger")
 	default:
-		if err := trace.AwaitPrint(pid); err != nil {
-			return mover.Obstacle{Reason: err.Error(), Remedy: "try again once its output has been read", Passing: true}
-		}
 		if err := b.note(brakeNote{PID: pid, Running: true, Continued: continued}); err != nil {
 			return err
 		} else if err := stopProcess(pid); err != nil {
@@ -517,6 +514,7 @@ func (b *brake) release(root int) error {
 	if b.notes == nil {
 		return nil
 	}
+	b.finishTransfers(root)
 	if err := continueTree(root, b.holds, b.wasContinued); err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ var threadTraits = []trait{
 
 var processTraits = []trait{
 	newTrait("core dump filter", readDumpFilter, func(s subject, filter string) error { return s.writeProc("coredump_filter", "0x"+filter) }),
+	newTrait("code that finishes interrupted writes", hasFinisher, addFinisher),
 	newTrait("ignored SIGTRAP", ignoresTraps, ignoreTraps),
 	// These two come before the descriptors' locks, which their closes drop.
 	newTrait("locks of mapped files", readMappedLocks, takeMappedLocks),

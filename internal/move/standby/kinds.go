@@ -100,6 +100,7 @@ func newKinds() []namedKind {
 		{"alarms", new(alarmKind)},
 		{"POSIX timers", new(timerStartKind)}, // New signals of theirs come last, since an earlier one would swallow another sender's.
 		{"registers", new(registerKind)},      // This takes the stub away, so no later kind can make calls.
+		{"vDSO", new(finisherKind)},
 		{"vDSO", new(formerVDSOKind)},
 		{"clocks", ofRoot{new(clockKind)}},
 		{"kernel state", new(witnessKind)}, // It is last, since it compares the finished standby.

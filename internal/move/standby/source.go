@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/precopy"
 )
 
@@ -137,6 +138,7 @@ func (s *Source) open() (err error) {
 	if s.vdso.Tasks, _, err = readVDSO(s.pid); err != nil {
 		return inKind("vDSO", err)
 	}
+	trace.EraseFinisher(s.vdso.Tasks.Image, s.vdso.Original) // Otherwise a child that has one could not be forked. See finisherKind.
 	state, err := s.readProcess()
 	if err != nil {
 		return inKind("process", err)

@@ -69,6 +69,28 @@ func TestATimedWaitKeepsItsDeadline(t *testing.T) {
 	}
 }
 
+func TestABlockedTransferStaysWhole(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "contained"), "blocked-transfers")
+	k.expectKept()
+	usual := k.engine
+	for _, prepare := range []func(){
+		func() {},
+		func() { k.beforeFreeze = k.expectKept }, // Only the freeze meets these transfers.
+		func() {
+			k.abort = true
+			k.mustMove()
+			k.abort = false
+		},
+		k.pretendAnotherKernel,
+		func() {}, // The finisher is now in a former vDSO.
+	} {
+		k.engine, k.beforeFreeze = usual, nil
+		prepare()
+		k.moveContainer(c)
+		k.expectKept()
+	}
+}
+
 func TestNoThreadIsStoppedInTheVDSO(t *testing.T) {
 	k, _ := startContainer(t, 0, compile(t, "contained"), "clock-reader")
 	k.expectKept()

@@ -143,3 +143,23 @@ func (v *vdso) move(s *stub, to uint64) {
 	}
 	v.Start = to
 }
+
+// finisherKind gives the standby the code with which a thread finishes a transfer that a stop has cut short. The vDSO is sent
+// without that, since the source may be given it at any stop.
+type finisherKind struct{}
+
+func (finisherKind) send(*Source) error { return nil }
+
+func (finisherKind) receive(t *Standby) error {
+	if !t.frozen {
+		return nil
+	}
+	next := make([]uint64, 0, len(t.threads))
+	for _, th := range t.threads {
+		next = append(next, th.general.Registers.Rip)
+	}
+	if isNeeded, err := trace.NeedsFinisher(t.pid, next); err != nil || !isNeeded {
+		return err
+	}
+	return trace.AddFinisher(t.pid)
+}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/precopy"
 )
 
@@ -178,7 +179,14 @@ func (formerVDSOKind) receive(t *Standby) error {
 			call = regs.Rax
 		}
 		readsClock := call == unix.SYS_CLOCK_GETTIME || call == unix.SYS_CLOCK_GETRES || call == unix.SYS_GETTIMEOFDAY
-		if regs.Rip >= code.Start && regs.Rip < code.End && !readsClock {
+		if regs.Rip < code.Start || regs.Rip >= code.End || readsClock {
+			continue
+		}
+		isFinishing, err := trace.NeedsFinisher(t.pid, []uint64{regs.Rip}) // The finisher reads none of that data.
+		if err != nil {
+			return err
+		}
+		if !isFinishing {
 			return refuse("thread %d is in the midst of a vDSO that this host's kernel lacks", th.ID)
 		}
 	}

@@ -38,6 +38,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../../../internal/linux/trace/testdata/transfers.h"
+
 #define RW (PROT_READ | PROT_WRITE)
 
 static sigset_t only(int signal) {
@@ -703,6 +705,12 @@ static int endless_waits(void) {
 	return !eventfd_write(event, 1) && !pthread_join(thread, &result) && result;
 }
 
+static int blocked_transfers(void) {
+	only(SIGUSR1), begin_transfers(common_transfers);
+	await_move();
+	return !end_transfers(common_transfers);
+}
+
 // Its child is told of a death while the move waits for the first process to stop, which a vfork holds up.
 static int parent_told_late(void) {
 	eventfd_t value;
@@ -1198,6 +1206,7 @@ int main(int count, char **words) {
 	HABIT(icmp_errors);
 	HABIT(watch_flags);
 	HABIT(endless_waits);
+	HABIT(blocked_transfers);
 	HABIT(parent_told_late);
 	HABIT(steered_port);
 	HABIT(socket_pairs);

@@ -31,6 +31,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../../../linux/trace/testdata/transfers.h"
+
 #define CHECK(x) do if (!(x)) fail(__LINE__, #x); while (0)
 
 static int listener, client = -1;
@@ -589,6 +591,16 @@ static void busy_heap(long mebibytes) {
 	FOR_EACH_QUESTION {}
 }
 
+// Each question ends its transfers, and begins more.
+static void blocked_transfers(void) {
+	for (;;) {
+		begin_transfers(common_transfers);
+		await_question();
+		const char *cut = end_transfers(common_transfers);
+		if (cut) fail(__LINE__, cut);
+	}
+}
+
 static void *park(void *unused) {
 	for (;;) syscall(SYS_futex, &(int){0}, FUTEX_WAIT_PRIVATE, 0, 0);
 }
@@ -621,6 +633,7 @@ int main(int argc, char **argv) {
 	KIND(divided_area);
 	KIND(new_divided_areas);
 	KIND(timed_waits);
+	KIND(blocked_transfers);
 	KIND(clock_reader);
 	KIND(handler_over_vdso);
 	KIND(vdso_functions);

@@ -1,0 +1,167 @@
+// Plays the case that its argument names. It prints "ready" when it is to be stopped, and after a byte of input "kept" or what went wrong.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <netinet/in.h>
+#include <pty.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/sendfile.h>
+
+#include "transfers.h"
+
+static void await_stops(void) {
+	dprintf(1, "ready\n");
+	if (read(0, &(char){0}, 1) != 1) exit(1);
+}
+
+static int tcp_pair(int ends[2]) {
+	struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+	int listener = socket(AF_INET, SOCK_STREAM, 0), room = 65536;
+	ends[1] = socket(AF_INET, SOCK_STREAM, 0);
+	setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &room, sizeof room), setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+	return bind(listener, &address, sizeof address) || listen(listener, 1) || getsockname(listener, &address, &(socklen_t){sizeof address}) ||
+	       connect(ends[1], &address, sizeof address) || (ends[0] = accept(listener, 0, 0)) < 0 || close(listener);
+}
+
+static int terminal(int ends[2]) { return openpty(&ends[0], &ends[1], 0, 0, 0); }
+
+static long by_sendfile(int fd, char *data) {
+	off_t offset = 0;
+	int file = memfd_create("data", 0);
+	long sent = write(file, data, TRANSFER) == TRANSFER ? sendfile(fd, file, &offset, TRANSFER) : -1;
+	return close(file), offset == sent ? sent : -1;
+}
+
+static long by_write_without_ppoll(int fd, char *data) {
+	struct sock_filter code[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ppoll, 0, 1),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	};
+	return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}) ? -1 : by_write(fd, data);
+}
+
+static struct transfer other_transfers[] = {
+	{"write to TCP", tcp_pair, by_write},
+	{"recv from TCP", tcp_pair, by_recv, 1},
+	{"write to a terminal", terminal, by_write},
+	{"sendfile", unix_pair, by_sendfile},
+	{"write where ppoll is forbidden", pipe, by_write_without_ppoll},
+	{0},
+};
+
+static const char *blocked(void) {
+	begin_transfers(common_transfers), begin_transfers(other_transfers);
+	await_stops();
+	return end_transfers(common_transfers) ?: end_transfers(other_transfers);
+}
+
+static long by_pwritev2(int fd, char *data) { return pwritev2(fd, PARTS(data), 5, -1, 0); }
+
+static const char *rare(void) {
+	struct transfer all[] = {{"pwritev2", pipe, by_pwritev2}, {0}};
+	begin_transfers(all);
+	await_stops();
+	return end_transfers(all);
+}
+
+static const char *volatile failure;
+
+static void *repeat_call(void *argument) {
+	struct transfer *t = argument;
+	for (char *data = t->is_input ? malloc(TRANSFER) : pattern();;)
+		if (t->call(t->ends[!t->is_input], data) != TRANSFER || memcmp(data, pattern(), TRANSFER)) failure = t->name;
+}
+
+// It moves little at a time, so that the call spends long in each of its buffers.
+static void *play_other_end(void *argument) {
+	struct transfer *t = argument;
+	char got[30000];
+	for (long at = 0, count;; at = (at + count) % TRANSFER, usleep(100)) {
+		long size = TRANSFER - at < sizeof got ? TRANSFER - at : sizeof got;
+		count = t->is_input ? write(t->ends[1], pattern() + at, size) : read(t->ends[0], got, size);
+		if (count <= 0 || !t->is_input && memcmp(got, pattern() + at, count)) failure = t->name;
+	}
+}
+
+static void *fill_buffers(void *unused) {
+	char *room = malloc(TRANSFER);
+	for (int zero = open("/dev/zero", O_RDONLY);; usleep(100)) {
+		if (read(zero, room, TRANSFER) != TRANSFER) failure = "read of /dev/zero";
+		if (syscall(SYS_getrandom, room, TRANSFER, 0) != TRANSFER) failure = "getrandom";
+	}
+}
+
+// Its calls are stopped at any point, also in the finisher. They have no timeouts, which a stop ends before the first byte.
+static const char *busy(void) {
+	static struct transfer all[] = {{"write", pipe, by_write}, {"writev", pipe, by_writev}, {"sendmsg", unix_pair, by_sendmsg}, {"recvmsg", unix_pair, by_recvmsg, 1}};
+	pthread_t thread;
+	pattern();
+	for (struct transfer *t = all; t < all + 4; t++)
+		if (t->connect(t->ends) || pthread_create(&thread, 0, repeat_call, t) || pthread_create(&thread, 0, play_other_end, t)) abort();
+	pthread_create(&thread, 0, fill_buffers, 0);
+	await_stops();
+	return failure;
+}
+
+static void do_nothing(int signal) {}
+
+// A handler ends the call with its count so far, even with SA_RESTART. The filter is one that allows the finisher's wait.
+static const char *handled(void) {
+	struct transfer t = {"", unix_pair, by_recv, 1};
+	struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+	if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) abort();
+	sigaction(SIGUSR1, &(struct sigaction){.sa_handler = do_nothing, .sa_flags = SA_RESTART}, 0);
+	begin_transfer(&t);
+	await_stops();
+	if (t.result) return "the stop has ended it";
+	while (pthread_tryjoin_np(t.thread, 0)) pthread_kill(t.thread, SIGUSR1), usleep(1000); // One may come just before the wait.
+	return t.result == FIRST_PART ? 0 : "its count is wrong";
+}
+
+static int is_cleaned;
+
+static void clean(int *unused) { is_cleaned = 1; }
+
+static long by_send_with_cleanup(int fd, char *data) {
+	int guard __attribute__((cleanup(clean))) = 0;
+	long sent = by_send(fd, data);
+	return pthread_testcancel(), sent; // Newer libraries first return the count.
+}
+
+static const char *cancelled(void) {
+	struct transfer t = {"", unix_pair, by_send_with_cleanup};
+	begin_transfer(&t);
+	await_stops();
+	if (t.result) return "the stop has ended it";
+	pthread_cancel(t.thread), close(t.ends[0]), pthread_join(t.thread, 0);
+	return is_cleaned ? 0 : "its cleanup was skipped";
+}
+
+static long by_recv_until_error(int fd, char *data) { return by_recv(fd, data) == FIRST_PART && by_recv(fd, data) < 0 ? errno : -1; }
+
+// The call returns its count, and leaves the error for the next.
+static const char *reset(void) {
+	struct transfer t = {"", tcp_pair, by_recv_until_error, 1};
+	begin_transfer(&t);
+	await_stops();
+	setsockopt(t.ends[1], SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+	close(t.ends[1]), pthread_join(t.thread, 0);
+	return t.result == ECONNRESET ? 0 : "the error was lost";
+}
+
+int main(int argc, char **argv) {
+#define CASE(f) if (!strcmp(argv[1], #f)) return dprintf(1, "%s\n", f() ?: "kept") < 0
+	CASE(blocked);
+	CASE(rare);
+	CASE(busy);
+	CASE(handled);
+	CASE(cancelled);
+	CASE(reset);
+	abort();
+}

@@ -1,0 +1,223 @@
+package trace
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A blocking transfer, such as a write to a pipe, returns only when it is whole, unless a signal's handler or an error ends it. But
+// any stop ends it too, with a short count, and a program that has no handler may drop the rest. This file tells which calls
+// a stop has cut short, and what remains of them. finisher_amd64.go has the thread do that.
+//
+// A call that has ended short by itself just as its thread stopped looks the same. Its remainder meets the same cause again.
+
+// A transfer is a call that moves bytes, in the terms that all such calls share.
+type transfer struct {
+	Call
+	isOutput bool
+	// buffers are the whole call's. That of sendfile has only a size.
+	buffers []buffer
+	// vectorAt is their address, unless the call takes one buffer in its registers.
+	vectorAt uint64
+	// flags are those of a call that takes only sockets.
+	flags uint64
+	// hasControl says that it has sent control data, which goes with the first byte.
+	hasControl bool
+}
+
+// A buffer is a struct iovec.
+type buffer struct{ start, size uint64 }
+
+// A message is a struct msghdr.
+type message struct{ _, _, vectorAt, count, control, controlSize, _ uint64 }
+
+const (
+	// mostBytes is the kernel's MAX_RW_COUNT, at which it ends any transfer.
+	mostBytes = 1<<31 - 4096
+	// plainFlags mean the same for the rest of a transfer as for the whole.
+	plainFlags = unix.MSG_WAITALL | unix.MSG_NOSIGNAL | unix.MSG_MORE | unix.MSG_EOR | unix.MSG_DONTROUTE | unix.MSG_CMSG_CLOEXEC
+)
+
+// transferIn returns a transfer without buffers for any other call.
+func transferIn(c Call, m *memory) (transfer, error) {
+	const mostBuffers = 1024
+	t, count := transfer{Call: c, isOutput: true}, uint64(0)
+	switch c.Number {
+	case unix.SYS_WRITE, unix.SYS_READ:
+		t.buffers = []buffer{{c.Args[1], c.Args[2]}}
+	case unix.SYS_SENDTO, unix.SYS_RECVFROM:
+		t.buffers, t.flags = []buffer{{c.Args[1], c.Args[2]}}, uint64(uint32(c.Args[3]))
+	case unix.SYS_SENDFILE:
+		t.buffers = []buffer{{0, c.Args[3]}}
+	case unix.SYS_GETRANDOM:
+		t.buffers = []buffer{{c.Args[0], c.Args[1]}}
+	case unix.SYS_WRITEV, unix.SYS_READV:
+		t.vectorAt, count = c.Args[1], uint64(uint32(c.Args[2]))
+	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
+		var header message
+		if err := m.read(c.Args[1], bytesOf(&header)); err != nil {
+			return t, err
+		}
+		if c.Number == unix.SYS_RECVMSG && header.control != 0 { // The kernel has overwritten the size of the room for that.
+			return t, nil
+		}
+		t.vectorAt, count, t.flags, t.hasControl = header.vectorAt, header.count, uint64(uint32(c.Args[2])), header.controlSize != 0
+	}
+	t.isOutput = !slices.Contains([]uint64{unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_GETRANDOM}, c.Number)
+	if count == 0 || count > mostBuffers {
+		return t, nil
+	}
+	t.buffers = make([]buffer, count)
+	return t, m.read(t.vectorAt, unsafe.Slice(&bytesOf(&t.buffers[0])[0], count*unix.SizeofIovec))
+}
+
+func sizeOf(buffers []buffer) (size uint64) {
+	for _, b := range buffers {
+		size += min(b.size, mostBytes)
+	}
+	return size
+}
+
+// isShort reports whether the call has more to do after some bytes.
+func (t *transfer) isShort(done uint64) bool { return done < min(sizeOf(t.buffers), mostBytes) }
+
+// putRest gives a frame, which is to lie at an address, the calls for all that follows some bytes. They have the transfer's own
+// number, which a seccomp filter has allowed. The first ends a buffer, and the second has all later ones.
+func (t *transfer) putRest(done uint64, f *finisherFrame, at uint64) {
+	later := t.buffers
+	for done >= later[0].size {
+		done, later = done-later[0].size, later[1:]
+	}
+	f.buffer, later = buffer{later[0].start + done, later[0].size - done}, later[1:]
+	fd, laterAt := t.Args[0], t.vectorAt+uint64(len(t.buffers)-len(later))*unix.SizeofIovec
+	bufferAt, messagesAt := at+uint64(unsafe.Offsetof(f.buffer)), at+uint64(unsafe.Offsetof(f.messages))
+	first, second := &f.pieces[0], &f.pieces[1]
+	f.number, first.size, second.size = t.Number, f.buffer.size, sizeOf(later)
+	switch t.Number {
+	case unix.SYS_SENDFILE: // It has advanced its offset.
+		first.args = [4]uint64{fd, t.Args[1], t.Args[2], f.buffer.size}
+	case unix.SYS_GETRANDOM:
+		first.args = [4]uint64{f.buffer.start, f.buffer.size, t.Args[2]}
+	case unix.SYS_WRITEV, unix.SYS_READV:
+		first.args, second.args = [4]uint64{fd, bufferAt, 1}, [4]uint64{fd, laterAt, uint64(len(later))}
+	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
+		f.messages = [2]message{{vectorAt: bufferAt, count: 1}, {vectorAt: laterAt, count: uint64(len(later))}}
+		first.args, second.args = [4]uint64{fd, messagesAt, t.flags}, [4]uint64{fd, messagesAt + unix.SizeofMsghdr, t.flags}
+	default:
+		first.args = [4]uint64{fd, f.buffer.start, f.buffer.size, t.flags}
+	}
+}
+
+// A readiness is what the finisher waits for before each call. It does not wait if events is zero.
+type readiness struct {
+	events uint16
+	// fatal are the events at which the first call would have returned its count, and left the error for the program's next.
+	fatal uint32
+	// timeout is zero if there is none.
+	timeout unix.Timespec
+}
+
+// blocking reports whether a thread's transfer is one that only ends when it is whole. If its descriptor cannot be examined,
+// another thread has closed that, and so nothing remains to be done.
+func (t *transfer) blocking(tid int) (_ readiness, isWhole bool) {
+	if t.Number == unix.SYS_GETRANDOM {
+		return readiness{}, true
+	}
+	fd := int(int32(t.Args[0]))
+	file, err := describeFile(tid, fd)
+	if err != nil {
+		return readiness{}, false
+	}
+	kind, isSendfile := file.Mode&unix.S_IFMT, t.Number == unix.SYS_SENDFILE
+	switch {
+	case isEndlessDevice(&file), isSendfile && kind == unix.S_IFREG: // These never wait, but look for a signal after each page.
+		return readiness{}, true
+	case !isBlocking(tid, fd):
+		return readiness{}, false
+	case isSendfile: // Its input may have ended, so it must not wait first. Into a pipe it only ever sends what fits.
+		return readiness{}, kind == unix.S_IFSOCK
+	case kind == unix.S_IFSOCK:
+		return t.blockingSocket(tid, fd)
+	}
+	return readiness{events: unix.POLLOUT}, t.isOutput && (kind == unix.S_IFIFO || isTerminal(&file))
+}
+
+func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
+	if t.flags&^plainFlags != 0 || !t.isOutput && t.flags&unix.MSG_WAITALL == 0 {
+		return r, false
+	}
+	fd, err := borrowFrom(tid, theirs)
+	if err != nil {
+		return r, false
+	}
+	defer func() { _ = unix.Close(fd) }()
+	option := func(name int) int {
+		value, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, name) // Every socket has these.
+		return value
+	}
+	r, timeoutName := readiness{events: unix.POLLOUT, fatal: unix.POLLERR | unix.POLLHUP}, unix.SO_SNDTIMEO
+	if !t.isOutput {
+		r, timeoutName = readiness{events: unix.POLLIN, fatal: unix.POLLERR}, unix.SO_RCVTIMEO
+	}
+	if !t.isOutput && option(unix.SO_RCVLOWAT) > 1 { // Too few bytes may remain to make it ready.
+		r = readiness{}
+	}
+	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, timeoutName)
+	if err != nil {
+		return r, false
+	}
+	r.timeout = unix.NsecToTimespec(timeout.Nano())
+	isStream := option(unix.SO_TYPE) == unix.SOCK_STREAM && option(unix.SO_PROTOCOL) != unix.IPPROTO_SCTP // SCTP keeps its messages apart.
+	return r, isStream && (!t.hasControl || option(unix.SO_DOMAIN) == unix.AF_UNIX)                       // TCP's control data is for all the bytes.
+}
+
+// describeFile asks no file server.
+func describeFile(tid, fd int) (file unix.Statx_t, err error) {
+	err = unix.Statx(unix.AT_FDCWD, procPath(tid, "fd/", fd), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &file)
+	return file, err
+}
+
+// isEndlessDevice is true of /dev/zero, /dev/full, /dev/random and /dev/urandom.
+func isEndlessDevice(file *unix.Statx_t) bool {
+	return file.Mode&unix.S_IFMT == unix.S_IFCHR && file.Rdev_major == 1 && slices.Contains([]uint32{5, 7, 8, 9}, file.Rdev_minor)
+}
+
+// isTerminal is true of consoles, serial lines, /dev/tty and both ends of a pseudo-terminal.
+func isTerminal(file *unix.Statx_t) bool {
+	return file.Mode&unix.S_IFMT == unix.S_IFCHR && slices.Contains([]uint32{4, 5, 136}, file.Rdev_major)
+}
+
+func isBlocking(tid, fd int) bool {
+	var flags int
+	return scanProc(procPath(tid, "fdinfo/", fd), "flags", "%o", &flags) == nil && flags&unix.O_NONBLOCK == 0
+}
+
+// borrowFrom returns a copy of one of a thread's descriptors.
+func borrowFrom(tid, fd int) (int, error) {
+	var pid int
+	if err := scanProc(procPath(tid, "status"), "Tgid", "%d", &pid); err != nil {
+		return -1, err
+	}
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return -1, err
+	}
+	defer func() { _ = unix.Close(process) }()
+	return unix.PidfdGetfd(process, fd, 0)
+}
+
+// scanProc reads a field, other than the first, from a file of /proc.
+func scanProc(path, field, format string, into *int) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	_, value, _ := bytes.Cut(text, []byte("\n"+field+":\t"))
+	_, err = fmt.Sscanf(string(value), format, into)
+	return err
+}

@@ -1,0 +1,52 @@
+# A stop cuts a blocking transfer short
+
+**Cause.** Any stop of a thread ends a blocking `write`, or a `recv` with `MSG_WAITALL`, that is partly done, and the call returns a short count. `SIGSTOP` does the same. Most programs go on from that count. Python with `-u` or `PYTHONUNBUFFERED` drops the rest, and exits with 0: a test printed 65,537 bytes of a million.
+A move stops a thread as its rounds begin, in the throttle, and in each try of its freeze, so an aborted move did it too. A dry run stops nothing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse while any thread waits in such a call | Nothing shows how much it has done, and a call can begin between the look and the stop. Every pipeline with a slow reader would never move. |
+| Refuse only an unbuffered Python that waits in a long write | The first fix. It had that race, knew one program, and pinned it. Deleted. |
+| Enlarge the pipe, write the rest for the thread, and give it the whole count | A mover that is killed between the two steps loses or repeats data, and a receive cannot be helped. |
+| Repeat the call for the rest, and have the tracer add the counts | The call may wait for ever. If the tracer dies, the program gets too small a count, and sends bytes twice. |
+| Have the thread make the remaining calls and add the counts, in code that stays in the process | **Chosen:** the finisher, in `internal/linux/trace`. |
+
+## The finisher
+
+At each stop the tracer reads the registers, as it did already. If they show a positive count that is less than was asked, and the descriptor is one on which that call is whole, it writes a frame of 352 bytes below the red zone, and points the thread at 173 bytes of code in the vDSO's padding.
+One `PTRACE_SETREGS` makes the change, so a tracer that dies leaves either the short count or the whole call. A later stop that cuts the finisher's own call folds the counts back into the program's registers, and begins afresh.
+
+It covers `write`, `writev`, `send`, `sendto` and `sendmsg` to a pipe, terminal or stream socket, `sendfile` to a socket or file, `recv`, `recvfrom` and `recvmsg` with `MSG_WAITALL`, `getrandom`, and reads of `/dev/zero` and `/dev/urandom`.
+`splice` and `copy_file_range` return short counts without any stop, so their callers loop.
+
+| Question | Answer |
+|---|---|
+| Why does it wait in `ppoll` first? | A handler must end the call with its count so far. With `SA_RESTART` a fresh call that has moved nothing would be repeated, and musl's or a new glibc's `pthread_cancel` would never end it. `ppoll` also sees a reset without taking the error from the program's next call. |
+| What if seccomp forbids `ppoll`? | The tracer runs the thread's filters on that call, and leaves it out unless they allow it. The other calls have the program's own number. |
+| Is there room on the stack? | It takes 480 bytes with the red zone. A goroutine has the least: 800 bytes, of which Go's wrappers of a call use up to 248. |
+| How does it move? | The frame is ordinary memory. The target writes the code into its own vDSO: a standby if a thread is there, and CRIU's copy as a trait. A host of 0.6 would not, so that move is refused while a thread is there. |
+| Which vDSO, after a change of kernel? | The one in the auxiliary vector. CRIU drops the one that it has added, and may put the next elsewhere. |
+
+**Two wrong guesses.**
+
+- An entry in the vDSO's `.eh_frame_hdr` was to let `pthread_cancel` unwind through the code. The cleanup was still skipped, since unwinders take only addresses within a loaded segment, and the padding lies beyond it. So the one `syscall` instruction is a gate of 6 bytes in the first program header's physical address, which nothing reads.
+- The throttle dropped a thread that had not stopped by the end of its hold, as one that waits for a processor does not. It had been interrupted all the same. The throttle now waits up to 250 ms for such a thread, and lets it go at once.
+
+## What remains
+
+These lose the rest, and are listed as `move-can-still-cut-a-transfer-short`:
+
+- **A mover that is killed between its stop of a thread and its look at it.** Nothing can be put in a thread's way without stopping it first. CRIU's freeze has no such gap, since `SIGSTOP` outlasts the mover, and the next one looks. Nor is a thread looked at that takes over 250 ms to stop.
+- **Rare forms:** `recvmsg` with room for control data, whose size the kernel has overwritten by then; `sendmsg` with control data to TCP; `pwritev2`; and flags such as `MSG_PEEK` and `MSG_ZEROCOPY`.
+- Processors other than x86-64, and a vDSO with under 512 bytes to spare after its code.
+
+These differ from a call that was never stopped:
+
+- A socket's timeout begins again at the stop.
+- A Unix socket that is shut down in only one direction does not wake `ppoll`, so its sender waits until the peer reads or closes.
+- A cancellation that arrives in the few instructions between two calls skips the cleanups that rely on unwinding.
+- Unwinders no longer know the vDSO's last function, whose row the gate has taken.
+
+**Tests.** `TestAStopCutsNoTransferShort` has each call under each kind of stop, with handlers, cancellation, a reset and a filter. `TestABlockedTransferStaysWhole` and `TestStateIsCarried/blocked_transfers` move them by each engine.
