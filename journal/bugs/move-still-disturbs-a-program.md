@@ -36,6 +36,23 @@ The second was also handed the time that was left, which a mover does not have. 
 
 The time that is left is also still unknown. It could be read from the thread's kernel stack before the stop, but each earlier stop of the rounds ends the wait too.
 
+**A way has since been found, and is not built.** The [finisher](stop-cuts-a-transfer-short.md) is code of ours that unwinders know, which answers the first objection. It lacks the deadline, so a probe tried to get that from the tracepoint `hrtimer_cancel`, which a thread passes as the stop wakes it. It stopped a wait of 1 s after 0.6 s, three times each, on crowded cores:
+
+| Wait | The time left, by the tracepoint | Repeated for that time, it returned after |
+|---|---|---|
+| `epoll_wait` | 381 to 388 ms | 1.001 to 1.004 s |
+| `sigtimedwait` | 371 to 392 ms | Not tried |
+| `recv` with `SO_RCVTIMEO` | Not seen, since it uses the timer wheel | |
+
+A whole cure would need:
+
+- That program on every cancelled timer of the host, for all of each move. To attach it took 6 to 46 ms, so it cannot wait for the stop.
+- A second one for sockets' timeouts.
+- A finisher that reads the clock, passes six arguments and returns errors. The present one has 30 bytes to spare.
+- No change for a target of 0.6, which would otherwise refuse every server.
+
+Nearly every server waits in a timed `epoll_wait`, so each would then leave every move in code of ours, where few do now. All those servers already repeat the call. That needs more testing than it could be given for 0.7, so the bug stays open by choice, and not for want of a cure.
+
 ## The freeze's file events: mostly refused
 
 See [the file on that](move-hides-the-freezes-file-events.md).
