@@ -22,8 +22,11 @@ eventually() {
   done
 }
 
-# guide HEADING: the first commands under it in the manual.
-guide() { awk -v h="## $1" '$0 == h { under = 1 } inside && /^```/ { exit } inside; under && /^```sh/ { inside = 1 }' "$REPOSITORY/docs/reference/kubernetes.md"; }
+# guide HEADING: the first commands under it in the manual's guide, or else in its reference.
+guide() {
+  awk -v h="## $1" '$0 == h { under = 1 } inside && /^```/ { exit } inside; under && /^```sh/ { inside = 1 }' \
+    "$REPOSITORY"/docs/{guide/5-kubernetes.md,reference/kubernetes.md}
+}
 
 # The cluster's cgroups lie below the caller's, and so keep its limits.
 cgroups() {
