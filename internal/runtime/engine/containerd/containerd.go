@@ -34,6 +34,8 @@ const (
 	clientPatience, clientPoll = 5 * time.Second, 50 * time.Millisecond
 	// clientGrace is how long one may take to begin.
 	clientGrace = 100 * time.Millisecond
+	// shimGrace is how long the start of a shim may go on after its move has aborted.
+	shimGrace = 5 * time.Second
 	// restartLabel has containerd start a container by itself. While one arrives, or is stopped for a move, it goes by heldRestartLabel.
 	restartLabel, heldRestartLabel = "containerd.io/restart.status", "perch.example/restart.status"
 )
@@ -334,7 +336,7 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 			return err
 		}
 		defer func() { _ = io.Close() }()
-		task, err := c.NewTask(ctx, func(string) (cio.IO, error) { return io, nil }, s[c.ID()].root)
+		task, err := newTask(ctx, c, io, s[c.ID()].root)
 		if err != nil {
 			return err
 		}
@@ -346,4 +348,14 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 		}
 		return task.Start(ctx)
 	})
+}
+
+// newTask lets a shim finish starting though ctx ends. One that is cut short can keep its socket and never answer, and
+// containerd would give it the next container of that id.
+func newTask(ctx context.Context, c client.Container, io cio.IO, option client.NewTaskOpts) (client.Task, error) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(shimGrace, cancel) })
+	defer stop()
+	return c.NewTask(lasting, func(string) (cio.IO, error) { return io, nil }, option)
 }
