@@ -293,3 +293,13 @@ One case is left. An idle connection's options are checked only in the rounds, s
 ## TestRandomMovesOfATreeUnderRandomKillsLoseNothing: "no attempt commits any more"
 
 The test was wrong. Its stand-in for the pipeline refused a task whose rounds were not short after a hundred, which is a limit on time: under the race detector at a load of 200, 26 attempts in a row ended so. The pipeline has no such refusal. The stand-in now freezes after twenty rounds, so those attempts are moved and checked too.
+
+## A move that waited two minutes for containerd
+
+`TestSeveralMovesOutliveTheirMovers/killed_at_the_source` failed once, with 2% stolen. A move had aborted while the target created its container. The next move of that task then got no answer from containerd in 2 minutes.
+By containerd 2.4's source, a cancelled `NewTask` kills `shim start` and closes the shim's log pipe. A shim that has been forked by then can block for ever as it opens that pipe, with its socket still listening, and the next `shim start` for that id reuses any socket that accepts.
+The product now lets `NewTask` go on for 5 s after an abort, as it already let Podman's commands finish.
+
+That cause is not proved. 360 kills of a mover at random moments, 3,500 cancellations at random moments and 41 runs of the case itself gave no hang.
+
+In the same run, at a load of 350, twelve other jobs failed. Nine were on two sets of cores that other tests were crowding, and we put them down to that.
