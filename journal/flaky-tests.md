@@ -288,6 +288,10 @@ After that failure we went through every read that a standby's round makes, and 
 | A thread's `exit_code` differed | The throttle's stop sets it for a moment, and two rounds in a row met that. | It is compared only in the freeze. | 1 of 39, and 0 of 397 |
 | None, by reading | Two listeners of one port in one list; a window and a sequence number of different moments; an rseq area that is half registered, or in two threads; a ring that is closed as it is read; a directory that is changed twice. | Each waits for a later round, or is read again. | |
 
+To list a connection's options again took 1.3 to 1.8 µs on crowded cores, which a freeze would pay for each busy connection. A hash of the members behind them takes 0.1 µs, so the list is made only if that differs. The freeze as a whole was not timed.
+
+Seven more restless tasks changed their directories, shared memory, System V segments, children, threads, other descriptors and settings, in about 3,800 moves. Only the one with segments was refused, 4 times in 736: the standby still had a segment of the last round in the slot of a new one's id. That is not fixed.
+
 One case is left. An idle connection's options are checked only in the rounds, since to read ten thousand again would lengthen the freeze. A task that toggles one without sending anything, and is caught wrongly in every round, is refused in the freeze.
 
 ## TestRandomMovesOfATreeUnderRandomKillsLoseNothing: "no attempt commits any more"

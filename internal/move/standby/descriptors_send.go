@@ -34,6 +34,26 @@ type sentDescriptor struct {
 	// settings stands for what the copy has been made from. A running source may have changed that just after its snapshot, and
 	// back again before the next, which version does not show.
 	settings uint64
+	// members stands for the bytes that a connection's settings came from.
+	members uint64
+}
+
+// hasSettingsOf spares most connections the listing of their options, which takes a microsecond of the freeze for each.
+func (d *sentDescriptor) hasSettingsOf(r *fileRecord, tick time.Duration) bool {
+	if d.isConnection && claimsConnection(r) && d.members == r.Socket.members() {
+		return true
+	}
+	return d.settings == r.settings(tick)
+}
+
+// members returns a hash of a connection's ends and options, some of which the kernel changes by itself.
+func (r *socketRecord) members() uint64 {
+	all := struct {
+		endsRecord
+		optionRecord
+	}{r.Ends, r.Options}
+	all.Processor = 0 // Any packet may change it.
+	return xxhash.Sum64(bytesOf(&all))
 }
 
 // A descriptorSender is the source's half of descriptorKind.
@@ -205,7 +225,7 @@ func (k *descriptorSender) add(s *Source, f *kernelstate.File, version kernelsta
 	if err != nil {
 		return err
 	}
-	if r != nil && sent.isEarly && sent.version.Settings == version.Settings && sent.settings == r.settings(s.engine.tick) {
+	if r != nil && sent.isEarly && sent.version.Settings == version.Settings && sent.hasSettingsOf(r, s.engine.tick) {
 		if isUnchanged {
 			return nil
 		}
@@ -260,7 +280,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 		_, sent.isConnection = file.(*connection)
 		_, sent.isRing = file.(*ringFile)
 		_, sent.isEpoll = file.(*epollSet)
-		sent.settings = r.settings(s.engine.tick)
+		sent.settings, sent.members = r.settings(s.engine.tick), r.Socket.members()
 		sent.isExact = !sent.isConnection || r.Socket.isQuiet()
 	}
 	if s.frozen && r.isPipe() {
