@@ -50,3 +50,6 @@ These differ from a call that was never stopped:
 - Unwinders no longer know the vDSO's last function, whose row the gate has taken.
 
 **Tests.** `TestAStopCutsNoTransferShort` has each call under each kind of stop, with handlers, cancellation, a reset and a filter. `TestABlockedTransferStaysWhole` and `TestStateIsCarried/blocked_transfers` move them by each engine.
+
+Two more checks were made once, and are not in the suite. CRIU was made to treat the target's kernel as another for three moves, and the transfers stayed whole. And a Go program with its profiler on, a JVM and Python each wrote to a slow pipe through about 5,000 freezes, and every byte came in order.
+What the fix adds to a freeze has not been measured. A thread whose call was not cut costs only a look at registers that had been read already, and CRIU's freeze reads each process's vDSO once more.
