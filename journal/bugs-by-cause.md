@@ -152,6 +152,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [One AES-GCM key sealed a whole fleet's datagrams](bugs/one-key-seals-the-fleet.md)
 - [A drain called a prefix's only gateway safe](bugs/only-gateway-is-called-safe.md)
 - [No pod could be named as an owner while no controller ran](bugs/owning-by-a-pod-needs-the-controller.md)
+- [On a packaged host, `perch run`, `exec` and `copies` did not find the agent](bugs/packaged-hosts-commands-miss-their-agent.md)
 - [A paused and full stream drops acknowledged messages (open)](bugs/paused-full-stream-drops-acknowledged-messages.md)
 - [A paused task waits for a deleted peer (open)](bugs/paused-task-waits-for-a-deleted-peer.md)
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)

@@ -26,10 +26,7 @@ func (a *app) namedCluster() string { return cmp.Or(a.clusterDir, os.Getenv("PER
 func (a *app) loadCluster() (*cluster.Cluster, error) {
 	dir := a.namedCluster()
 	if dir == "" {
-		home, err := local.DefaultHome()
-		if err == nil {
-			_, err = home.Owner()
-		}
+		home, err := runningHome()
 		if err != nil && belongsToCluster() {
 			return cluster.Load(records.PackagedCluster)
 		}
@@ -39,6 +36,26 @@ func (a *app) loadCluster() (*cluster.Cluster, error) {
 		dir = home.ClusterDir()
 	}
 	return cluster.Load(dir)
+}
+
+// runningHome returns the home of the cluster that `perch up` runs, or an error if it runs none.
+func runningHome() (local.Home, error) {
+	home, err := local.DefaultHome()
+	if err != nil {
+		return "", err
+	}
+	_, err = home.Owner()
+	return home, err
+}
+
+// usualNamespaceDir returns the directory that this machine's agents share by default, in the cluster that loadCluster reads.
+func (a *app) usualNamespaceDir(clusterID string) string {
+	if a.namedCluster() == "" {
+		if home, err := runningHome(); err == nil {
+			return home.NamespaceDir()
+		}
+	}
+	return records.DefaultDir(clusterID)
 }
 
 // belongsToCluster is false while the directory is as the package has made it, and for a user who may not look inside.

@@ -16,7 +16,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/supervisor"
@@ -88,16 +87,8 @@ func (a *app) runCommand() *cobra.Command {
 }
 
 func (a *app) openMachine(s session, dir string) (*records.Machine, error) {
-	switch {
-	case dir != "":
-	case a.namedCluster() != "":
-		dir = records.DefaultDir(s.cluster.ID())
-	default:
-		home, err := local.DefaultHome()
-		if err != nil {
-			return nil, err
-		}
-		dir = home.NamespaceDir()
+	if dir == "" {
+		dir = a.usualNamespaceDir(s.cluster.ID())
 	}
 	return records.Open(dir)
 }

@@ -406,6 +406,7 @@ owner-removed-between-hops-comes-back: guess
 owning-by-a-pod-needs-the-controller: missed-case
 package-lacks-a-gateways-settings: interface
 package-lacks-notices: interface
+packaged-hosts-commands-miss-their-agent: missed-case
 packets-arrive-twice: race
 pages-contradict-each-other: interface
 pages-that-were-untrue: interface
