@@ -295,6 +295,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
 - [A move delays a running task's close](bugs/round-delays-a-close.md)
+- [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
 - [A stop cuts a blocking transfer short](bugs/stop-cuts-a-transfer-short.md)
 - [A move's own stop left a watch with an unread event](bugs/stop-makes-an-unread-event.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)

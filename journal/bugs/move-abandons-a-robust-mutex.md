@@ -14,7 +14,7 @@ A thread that only waits for the mutex counts too, since its twin may have taken
 | **Make the list's `futex_offset` odd in both copies** | Chosen. Linux gives up on a futex that is not aligned. glibc and musl set that word once and never read it, so it can be put right at any time. |
 
 **Fix.** `criu/robust.go`. Before the last round, the source hides each list that is not empty, in a process that has a shared mapping of a named file. The target's copy gets the odd word with its memory.
-Resume reveals the lists of whichever copy runs, from a note that outlasts the mover. A standby also has the lists of its earlier rounds hidden, since it maps shared files before it gets its last pages.
+Resume reveals the lists of whichever copy runs, from a note that outlasts the mover. A standby maps shared files only after it has its last anonymous pages, so it never has them beside an older list. Hiding its earlier lists too was [a mistake](standby-flips-a-bit-in-a-former-stack.md).
 
 **What it costs.** Each freeze reads 24 bytes of every thread. If a process is killed for good during its freeze, its mutexes are not marked, as after a loss of power.
 While the cluster version is 0.6 nothing is hidden, since such a target would never reveal it.

@@ -599,6 +599,7 @@ sqlite-stops-harmless-moves: several
 staged-memory-changes-its-shape: not-carried
 stale-host-revives-an-ended-peering: lost-history
 stalled-readers-slow-a-server: timer
+standby-flips-a-bit-in-a-former-stack: side-effect
 start-fails-silently: interface
 start-runs-before-it-is-saved: half-done
 starting-gateway-exits-at-a-restore: lost-history

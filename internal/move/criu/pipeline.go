@@ -356,10 +356,7 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		}
 		return p.applyRules(t)
 	}
-	if err := p.receive(head, streams); err != nil {
-		return err
-	}
-	return p.hideStaleLists()
+	return p.receive(head, streams)
 }
 
 // readyRestore brings CRIU to the brink of each tree's restore.

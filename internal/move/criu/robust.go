@@ -130,22 +130,6 @@ func (p *Pipeline) hideRobustLists(out *sender) error {
 	})
 }
 
-// hideStaleLists runs at the target before the freeze. A standby maps its shared files before it gets its last pages, and if
-// it were killed in between, it would have the lists of an earlier round.
-func (p *Pipeline) hideStaleLists() error {
-	for _, a := range p.arrivals {
-		err := eachProcess(a.pid, func(pid int, _ status) error {
-			lists, err := findRobustLists(pid, robustList.isExposed)
-			p.hiddenLists = p.hiddenLists || len(lists) > 0
-			return errors.Join(err, toggleAll(pid, lists))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func toggleAll(pid int, lists []robustList) error {
 	for _, list := range lists {
 		if err := list.toggle(pid); err != nil {

@@ -263,6 +263,15 @@ func changeAreas(t *Standby, changes []areaChange) error {
 	return t.stub.run(t.founder)
 }
 
+// areaAt returns nil if this round found none at an address.
+func (s *Source) areaAt(address uint64) *areaRecord {
+	i := sort.Search(len(s.areas), func(i int) bool { return s.areas[i].End > address })
+	if i == len(s.areas) || s.areas[i].Start > address {
+		return nil
+	}
+	return &s.areas[i]
+}
+
 // areaAt returns nil if the source has none at an address.
 func (t *Standby) areaAt(address uint64) *area {
 	a, _ := areaAt(t.areas[sort.Search(len(t.areas), func(i int) bool { return t.areas[i].End > address }):], address)

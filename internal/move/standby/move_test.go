@@ -69,6 +69,7 @@ func TestEachKindIsCarriedOrRefused(t *testing.T) {
 		{kind: "child", shows: "0"},
 		{kind: "deleted-file", shows: "0"},
 		{kind: "shared-memory", shows: "0"},
+		{"stack-in-a-file", "0", "robust mutexes"},
 		{"locks", "12", "failed in the standby"}, // The source still holds them, on the same file.
 	} {
 		t.Run(row.kind, func(t *testing.T) {

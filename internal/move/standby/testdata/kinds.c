@@ -10,6 +10,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -60,6 +61,12 @@ static void *wait_long(void *how) {
 	return 0;
 }
 
+static sem_t started;
+
+static void *say_started(void *unused) {
+	for (sem_post(&started);;) pause();
+}
+
 static void *write_hard(void *unused) {
 	for (unsigned long i = 0;; i++) {
 		for (volatile int pause = 0; pause < 10000; pause++) {}
@@ -105,6 +112,12 @@ static void set_up(void) {
 	if IS("inotify") MUST(inotify_init() >= 0);
 	if IS("child") if (!fork()) pause();
 	if IS("shared-memory") MUST(mmap(0, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+	if IS("stack-in-a-file") {
+		pthread_attr_t where;
+		MUST((area = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)) != MAP_FAILED);
+		MUST(!pthread_attr_init(&where) && !pthread_attr_setstack(&where, area, 1 << 20) && !sem_init(&started, 0, 0) && !pthread_create(&thread, &where, say_started, 0));
+		MUST(!sem_wait(&started));
+	}
 	if IS("deleted-file") MUST(open("gone", O_CREAT | O_RDWR, 0600) >= 0 && !unlink("gone"));
 	if IS("limits") MUST(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){77, 99}) && umask(027) >= 0);
 	if IS("duplicate") MUST((fd = open("/proc/self/exe", O_RDONLY)) >= 0 && dup2(fd, 200) == 200 && lseek(fd, 33, SEEK_SET) == 33);
