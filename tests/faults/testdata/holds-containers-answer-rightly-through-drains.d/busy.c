@@ -576,6 +576,7 @@ static void output(void) {
 
 #include "kinds.c"
 #include "family.c"
+#include "transfers.c"
 
 static struct { const char *name; void (*run)(void); atomic_long progress; } activities[] = {
 	{"memory", memory}, {"heap", heap}, {"growing-file", growing_file}, {"replaced-file", replaced_file}, {"direct-reads", direct_reads},
@@ -583,7 +584,7 @@ static struct { const char *name; void (*run)(void); atomic_long progress; } act
 	{"events", events}, {"loopback", loopback}, {"dialing", dialing}, {"settings", settings}, {"registers", registers},
 	{"children", children}, {"output", output}, {"renamed-file", renamed_file}, {"tmpfs-file", tmpfs_file},
 	{"large-areas", large_areas}, {"divided-area", divided_area}, {"clock", clocks}, {"pairs", pairs}, {"unaccepted", unaccepted}, {"stacks", stacks}, {"processors", processors},
-	FAMILY_ACTIVITIES, KIND_ACTIVITIES,
+	FAMILY_ACTIVITIES, KIND_ACTIVITIES, TRANSFER_ACTIVITIES,
 };
 enum { ACTIVITIES = sizeof activities / sizeof *activities };
 
