@@ -256,7 +256,15 @@ It now mutes the source as the target restores, and waits until the source has c
 
 We looked for a stall in `move-loses-a-timer-that-is-due`, and the stamps showed none. On shared cores a move took 0.3 s, with a freeze of 90 ms, and the set-up 3 s. The rest went to the question after each move, which started a Python task and took 0.2 s. Under load all of these grew alike.
 
-The program keeps its fault, so it is now asked once, at the end. The 20 moves, the program and the limit of 80 s are unchanged. Three alternate runs on one shared core took 29 to 36 s before, and 23 to 27 s after. Stolen time was not recorded. That is more room and no guarantee: a machine that is three times slower than that one core still runs out of time.
+The program keeps its fault, so it is now asked once, at the end. The 20 moves, the program and the limit of 80 s are unchanged. Three alternate runs on one shared core took 29 to 36 s before, and 23 to 27 s after. Stolen time was not recorded. That is more room and no guarantee: three copies on four shared cores took 68 s each, with 28% stolen.
+
+Four containers that made five moves each, side by side, were tried too. They took 13 and 31 s against 17 and 20, and 37 to 77% more processor time, so the script keeps its one.
+
+## An alarm that was caught as it fired
+
+The row `quick-alarm` was refused once in 60 runs on crowded cores: "real_timer.is_queued: 0x0 in the source, and 0x1 in the copy". The witness counts an alarm as set while it is queued or its signal waits, and read both from one copy of the structure. A timer that fires is in neither state for a moment, which lasts if its processor is taken away. That cause was found by reading.
+
+The witness now also asks whether the timer's function is running, and then reads the signals afresh, as it already did for POSIX timers.
 
 ## Three failures of one quiet run
 

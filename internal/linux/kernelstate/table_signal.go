@@ -32,19 +32,28 @@ func alarmIsDue(s scope) link {
 	if !isNew {
 		isSet = s.member("real_timer.state")
 	}
+	timer, base, running := s.member("real_timer"), s.member("real_timer.base"), s.of("hrtimer_clock_base").member("running")
 	pending, q := s.member("shared_pending.signal"), newQueueReader(s, "shared_pending.list")
 	return link{stream: liveStream, number: func(w *walker, o object) uint64 {
-		waits := pending.in(o.raw) >> (unix.SIGALRM - 1) & 1
-		for _, queued := range w.list(o, q.head, q.node) {
+		// A timer that fires leaves its queue before it sends its signal, so the rest must be read afresh, and in this order.
+		if isSet.in(o.raw) != 0 || w.fresh(running.address(base.in(o.raw))) == timer.address(o.address) {
+			return 1
+		}
+		if w.fresh(pending.address(o.address))>>(unix.SIGALRM-1)&1 == 0 {
+			return 0
+		}
+		w.memory.forget(o.address)
+		now := object{o.address, w.read(o.address, len(o.raw))}
+		for _, queued := range w.list(now, q.head, q.node) {
 			if w.value(queued, q.signal) != uint64(unix.SIGALRM) {
 				continue
 			}
 			if q.isTimersOwn(w, queued) { // Any other sender's would have come before it.
-				waits = 0
+				return 0
 			}
 			break
 		}
-		return min(isSet.in(o.raw), 1) | waits
+		return 1
 	}}
 }
 
