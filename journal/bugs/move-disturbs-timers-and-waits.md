@@ -1,6 +1,6 @@
 # A standby changed timers' signals, and what wait tells
 
-**Found** by reading. Each has since been shown by an exact test. Two are fixed, one is refused, and three stay open in whole or in part.
+**Found** by reading, but for CRIU's lost ticks. Each heading says how it ended.
 
 ## A timer's signal lost its place in the queue: fixed
 
@@ -31,6 +31,16 @@ A refusal was [tried before](../standby-kinds.md#timers-that-send-signals). A qu
 A due timer is given its past end, so that the kernel counts its ticks. `do_timens_ktime_to_host` turns an end before the host's boot into zero. So a periodic timer that had gone unread for longer than the target had been up lost ticks and its phase. A drain for a new kernel has just such targets.
 
 The standby now refuses it. CRIU's path counts those ticks itself. One machine cannot show the loss, since both ends have one boot, so `TestAnEndBeforeTheTargetsBootIsRefused` tests only the refusal.
+
+## CRIU's timers lost the end of the dump: fixed
+
+An independent test counted 71 ticks of 7 ms in 582 ms, across a move by CRIU. CRIU records the time that a timer has left, at some moment of its dump. The target counted the freeze from a reading that was taken after the dump. So every timer was late by the time between the two, and a periodic one lost those ticks. An older script allowed 50 ticks of slack.
+
+The source now takes a reading before the dump, reads each timer's end from the kernel, and writes the difference into the image (`alarms_dated.go`). A late timer of the monotonic or boot clock is then set by the task's own clock, with no second reading, so it is exact. To move only the reading would have made timers early. `ITIMER_REAL` is dated too, since a POSIX timer that overtook it would swallow its `SIGALRM`.
+
+A timer that is not yet due as the restore begins is still late by the restore's length. A move with a host of 0.6 counts as before.
+
+**Test.** The row `counted_ticks` of `TestStateIsCarried` has exact bounds on both sides, and failed 5 times of 5 before.
 
 ## A due relative timer of CLOCK_REALTIME becomes absolute: open
 

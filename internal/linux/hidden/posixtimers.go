@@ -27,7 +27,7 @@ var (
 	// Since Linux 6.13 a timer holds its signal, and these tell whether that is stale.
 	timerSettings, signalsSetting = memberOf("k_itimer", "it_signal_seq"), memberOf("k_itimer", "it_sigqueue_seq")
 	signalValue                   = memberOf("sigqueue", "info._sifields._timer._sigval.sival_ptr")
-	nextTimerID                   = memberOf("signal_struct", "next_posix_timer_id.counter", "next_posix_timer_id")
+	nextTimerID                   = memberOf("signal_struct", "next_posix_timer_id.counter", "next_posix_timer_id", "posix_timer_id")
 	threadRunTime                 = memberOf("task_struct", "se.sum_exec_runtime")
 )
 

@@ -2,6 +2,7 @@ package hidden
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -58,6 +59,15 @@ func (t Thread) FiredTimers(shared bool) (ids []uint32, _ error) {
 		}
 	}
 	return ids, w.err
+}
+
+var alarmTimer = memberOf("signal_struct", "real_timer")
+
+// AlarmEnd returns when the process's ITIMER_REAL fires or last fired, by the machine's own monotonic clock.
+func (t Thread) AlarmEnd() (time.Duration, error) {
+	w := walk{Probe: t.probe}
+	end := w.read(w.read(t.address, signalState)+w.offset(alarmTimer), timerEnd)
+	return time.Duration(end), w.err
 }
 
 var signalNumber = memberOf("sigqueue", "info.si_signo")

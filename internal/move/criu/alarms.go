@@ -3,6 +3,7 @@ package criu
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -16,7 +17,8 @@ import (
 // This file has the timers that send signals.
 
 // completeAlarms gives a tree's images what CRIU cannot see of those: whose CPU time each counts, its overruns, and whether it has just fired.
-func completeAlarms(tree Tree, images Images) error {
+// Unless from is nil, they then count from that reading.
+func completeAlarms(tree Tree, images Images, from *clockReading) error {
 	view := &hiddenView{tree: tree}
 	return tree.eachProcess(func(pid int, s status) error {
 		var entry core.CoreEntry
@@ -24,7 +26,10 @@ func completeAlarms(tree Tree, images Images) error {
 		if err != nil {
 			return err
 		}
-		changed, err := rearmMissed(view, pid, &entry, images)
+		missed, changed, err := rearmMissed(view, pid, &entry, images)
+		if err == nil && from != nil && hasTimers(&entry) {
+			changed, err = true, dateTimers(view, pid, &entry, missed, *from)
+		}
 		if err == nil && changed {
 			err = writeImage(images.core(s.ownID), magic, &entry)
 		}
@@ -51,6 +56,7 @@ func completeAlarms(tree Tree, images Images) error {
 				}
 			}
 		}
+		maps.DeleteFunc(overruns, func(id uint32, _ int64) bool { return missed[id] > 0 }) // Such a timer counts its own again.
 		err = writeImage(images.core(s.ownID), magic, &entry)
 		for i := 0; i < len(tids) && err == nil; i++ {
 			err = addOverruns(images.core(view.of(tids[i]).OwnID), overruns)
@@ -78,16 +84,17 @@ func addOverruns(image string, overruns map[uint32]int64) error {
 	return writeImage(image, magic, &entry)
 }
 
-// A lateAlarm is a periodic timer that has come due in the freeze.
+// A lateAlarm is a periodic timer that has come due in the freeze. It had the time left when the source's clocks showed from.
 type lateAlarm struct {
-	process   int
-	id, clock uint64
-	due       instant
-	period    time.Duration
+	process      int
+	id, clock    uint64
+	from         clockReading
+	left, period time.Duration
 }
 
-// shortenAlarms takes the time that has passed off a dumped process's timers. It stops the late ones, and returns them.
-func shortenAlarms(images Images, process int, passed time.Duration) (late []lateAlarm, err error) {
+// shortenAlarms takes the time that has passed off a dumped process's timers. They count from a reading of the source's clocks.
+// It stops the late ones, and returns them.
+func shortenAlarms(images Images, process int, from clockReading, passed time.Duration) (late []lateAlarm, err error) {
 	var entry core.CoreEntry
 	magic, err := readImage(images.core(process), &entry)
 	timers, changed := entry.GetTc().GetTimers(), false
@@ -108,13 +115,13 @@ func shortenAlarms(images Images, process int, passed time.Duration) (late []lat
 		*alarm.Vsec, *alarm.Vusec = alarm.GetIsec(), alarm.GetIusec()
 	}
 	for _, t := range timers.Posix {
-		switch t.GetClockId() {
-		case unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI:
-			period := time.Duration(min(t.GetIsec(), uint64(forever/time.Second)))*time.Second + time.Duration(t.GetInsec())
-			if overdue := shorten(t.Vsec, t.Vnsec, time.Nanosecond); overdue > 0 && period > 0 {
-				late = append(late, lateAlarm{process, uint64(t.GetItId()), uint64(t.GetClockId()), now() - instant(overdue), period})
-				*t.Vsec, *t.Vnsec, *t.Isec, *t.Insec = 0, 0, 0, 0
-			}
+		if !countsFreeze(t.GetClockId()) {
+			continue
+		}
+		period := time.Duration(min(t.GetIsec(), uint64(forever/time.Second)))*time.Second + time.Duration(t.GetInsec())
+		if overdue := shorten(t.Vsec, t.Vnsec, time.Nanosecond); overdue > 0 && period > 0 {
+			late = append(late, lateAlarm{process, uint64(t.GetItId()), uint64(t.GetClockId()), from, passed - overdue, period})
+			*t.Vsec, *t.Vnsec, *t.Isec, *t.Insec = 0, 0, 0, 0
 		}
 	}
 	if !changed {
@@ -124,12 +131,18 @@ func shortenAlarms(images Images, process int, passed time.Duration) (late []lat
 }
 
 // set arms it at its time in the past, so that it keeps its phase, and the kernel counts the ticks since.
-func (a lateAlarm) set(g trace.Guest) error {
-	var clock unix.Timespec
-	if _, err := g.CallWith(&clock, unix.SYS_CLOCK_GETTIME, a.clock, trace.Data); err != nil {
-		return err
+func (a lateAlarm) set(g trace.Guest, source sourceClock) error {
+	var from time.Duration
+	switch a.clock {
+	case unix.CLOCK_MONOTONIC:
+		from = a.from.Monotonic
+	case unix.CLOCK_BOOTTIME:
+		from = a.from.Boottime
+	default: // The clocks are read in this order so that a delay between them makes no tick early.
+		from = source.until(a.from.At)
+		from += readClock(int32(a.clock))
 	}
-	setting := unix.ItimerSpec{Interval: unix.NsecToTimespec(int64(a.period)), Value: unix.NsecToTimespec(max(1, clock.Nano()+int64(a.due-now())))}
+	setting := unix.ItimerSpec{Interval: unix.NsecToTimespec(int64(a.period)), Value: unix.NsecToTimespec(int64(max(1, from+a.left)))}
 	_, err := g.CallWith(&setting, unix.SYS_TIMER_SETTIME, a.id, unix.TIMER_ABSTIME, trace.Data)
 	return err
 }

@@ -13,21 +13,21 @@ import (
 // CRIU reads a process's waiting signals well before its timers. One that fires in between is then in neither, and would
 // never fire at the target. The source is still stopped after the dump, so it still has that signal.
 
-// rearmMissed makes each such timer in a process's image due at once. It reports whether there was any.
-func rearmMissed(view *hiddenView, pid int, entry *core.CoreEntry, images Images) (changed bool, _ error) {
+// rearmMissed makes each such timer in a process's image due at once. It returns what missedTimers does, and whether
+// the image has changed.
+func rearmMissed(view *hiddenView, pid int, entry *core.CoreEntry, images Images) (missed map[uint32]int, changed bool, _ error) {
 	timers := entry.GetTc().GetTimers()
 	now, err := readStatus(pid)
 	if err != nil || timers == nil {
-		return false, err
+		return nil, false, err
 	}
-	var missed map[uint32]int
 	hasAlarm := now.awaits(unix.SIGALRM)
 	if len(timers.Posix) > 0 {
 		if missed, err = missedTimers(view, pid, entry, images); err != nil {
-			return false, err
+			return nil, false, err
 		}
 		if hasAlarm, err = view.of(pid).AwaitsAlarm(); err != nil { // That signal may be a POSIX timer's too.
-			return false, err
+			return nil, false, err
 		}
 	}
 	for _, t := range timers.Posix {
@@ -41,7 +41,7 @@ func rearmMissed(view *hiddenView, pid int, entry *core.CoreEntry, images Images
 	if hasAlarm && !hasDumpedAlarm(entry) && timers.Real.GetVsec()+timers.Real.GetVusec() == 0 {
 		*timers.Real.Vusec, changed = 1, true
 	}
-	return changed, nil
+	return missed, changed, nil
 }
 
 func hasDumpedAlarm(entry *core.CoreEntry) bool {

@@ -82,7 +82,7 @@ func TestAnAlarmCountsTheFreeze(t *testing.T) {
 			timers {real `+alarm+` virt `+alarm+` prof `+alarm+`}}`), &entry))
 		images := newImages(t)
 		must(0, os.WriteFile(images.core(7), must(encodeImage(make([]byte, magicSize), &entry)), 0o600))
-		must(shortenAlarms(images, 7, passed))
+		must(shortenAlarms(images, 7, clockReading{}, passed))
 		must(readImage(images.core(7), &entry))
 		if timers := entry.Tc.Timers; [2]uint64{*timers.Real.Vsec, *timers.Real.Vusec} != want || *timers.Prof.Vsec != 10 {
 			t.Errorf("after %v the timers are %v", passed, timers)

@@ -73,6 +73,13 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	tree, images := &f.trees[i], f.pages[i].images
 	tree.settings = f.network.Settings
+	if !tree.oldTarget {
+		from, err := readClocks(tree.Root)
+		if err != nil {
+			return err
+		}
+		found.TimersFrom = from
+	}
 	h := holding{dumped: make(chan struct{}), reconnect: func() error { return nil }}
 	hold := sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
 	var early sync.WaitGroup
@@ -118,7 +125,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 		if err := tree.brake.hide(*tree, images); err != nil {
 			return err
 		}
-		if err := completeAlarms(*tree, images); err != nil {
+		if err := completeAlarms(*tree, images, found.TimersFrom); err != nil {
 			return err
 		}
 		if err := finishConnects(*tree, images); err != nil {

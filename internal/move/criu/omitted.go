@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type omitted struct {
 	Open []openFile `json:"open,omitempty"`
 	descriptors
 	Clocks      *clockReading  `json:"clocks,omitempty"`
+	TimersFrom  *clockReading  `json:"timers_from,omitempty"` // for the timers that send signals, unless either host has 0.6
 	Sleeps      []sleep        `json:"sleeps,omitempty"`
 	Services    []service      `json:"services,omitempty"`
 	Affinities  []affinity     `json:"affinities,omitempty"`
@@ -94,8 +96,9 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 	if o.Clocks == nil {
 		return restore()
 	}
+	from := cmp.Or(o.TimersFrom, o.Clocks)
 	for _, c := range o.Code {
-		late, err := shortenAlarms(images, c.Process, -source.until(o.Clocks.At))
+		late, err := shortenAlarms(images, c.Process, *from, -source.until(from.At))
 		if o.late = append(o.late, late...); err != nil {
 			return err
 		}
@@ -164,7 +167,7 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		}
 	}
 	for _, a := range o.late {
-		if err := trace.Visit(ids[a.process], a.set); err != nil {
+		if err := trace.Visit(ids[a.process], func(g trace.Guest) error { return a.set(g, source) }); err != nil {
 			return fmt.Errorf("restore a timer: %w", err)
 		}
 	}

@@ -530,6 +530,31 @@ static int overruns(void) {
 	return sigwaitinfo(&set, &info) > 0 && info.si_overrun >= DAY;
 }
 
+// Its timer's signals and their overruns add up to its own clock's ticks. A move may spread those over two signals.
+static int counted_ticks(void) {
+	enum { PERIOD = 100000 };
+	long ticks_by(struct timespec from) {
+		struct timespec now;
+		clock_gettime(CLOCK_MONOTONIC, &now);
+		return 1 + ((now.tv_sec - from.tv_sec) * 1000000000 + now.tv_nsec - from.tv_nsec) / PERIOD;
+	}
+	sigset_t set = only(SIGRTMIN);
+	struct timespec began;
+	timer_t timer;
+	long counted = 0, least;
+	clock_gettime(CLOCK_MONOTONIC, &began);
+	timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
+	timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){{0, PERIOD}, began}, 0);
+	await_move();
+	for (int i = 0; i < 2; i++) {
+		siginfo_t info;
+		least = ticks_by(began);
+		if (sigwaitinfo(&set, &info) < 0) return 0;
+		counted += 1 + info.si_overrun;
+	}
+	return counted >= least && counted <= ticks_by(began);
+}
+
 // Each round has an alarm, and just after it a timer that sends SIGALRM too. Linux queues both.
 static int alarm_beside_timer(void) {
 	sigset_t alarms = only(SIGALRM), asked = only(SIGUSR1);
@@ -1186,6 +1211,7 @@ int main(int count, char **words) {
 	HABIT(written_private_flock);
 	HABIT(random_reads);
 	HABIT(overruns);
+	HABIT(counted_ticks);
 	HABIT(alarm_beside_timer);
 	HABIT(timers_of_one_signal);
 	HABIT(few_processes);
