@@ -29,16 +29,17 @@ It covers `write`, `writev`, `send`, `sendto` and `sendmsg` to a pipe, terminal 
 | How does it move? | The frame is ordinary memory. The target writes the code into its own vDSO: a standby if a thread is there, and CRIU's copy as a trait. A host of 0.6 would not, so that move is refused while a thread is there. |
 | Which vDSO, after a change of kernel? | The one in the auxiliary vector. CRIU drops the one that it has added, and may put the next elsewhere. |
 
-**Two wrong guesses.**
+**Three wrong guesses.**
 
 - An entry in the vDSO's `.eh_frame_hdr` was to let `pthread_cancel` unwind through the code. The cleanup was still skipped, since unwinders take only addresses within a loaded segment, and the padding lies beyond it. So the one `syscall` instruction is a gate of 6 bytes in the first program header's physical address, which nothing reads.
-- The throttle dropped a thread that had not stopped by the end of its hold, as one that waits for a processor does not. It had been interrupted all the same. The throttle now waits up to 250 ms for such a thread, and lets it go at once.
+- The throttle dropped a thread that had not stopped by the end of its hold, as one that waits for a processor does not. It had been interrupted all the same. The throttle now waits for such a thread, and lets it go at once.
+- A thread that takes over 250 ms to stop was thought to be rare. An independent test on crowded cores met one in 2 of 34 moves, and one of those cut a `send` short. A runnable thread now has 1 s. After that the others run on, and the tracer stays for up to 10 s with each that is runnable or in a transfer. Meanwhile the task's other processes stay stopped.
 
 ## What remains
 
 These lose the rest, and are listed as `move-can-still-cut-a-transfer-short`:
 
-- **A mover that is killed between its stop of a thread and its look at it.** Nothing can be put in a thread's way without stopping it first. CRIU's freeze has no such gap, since `SIGSTOP` outlasts the mover, and the next one looks. Nor is a thread looked at that takes over 250 ms to stop.
+- **A mover that is killed between its stop of a thread and its look at it.** Nothing can be put in a thread's way without stopping it first. CRIU's freeze has no such gap, since `SIGSTOP` outlasts the mover, and the next one looks. Nor is a thread looked at that gets no processor for 10 s.
 - **Rare forms:** `recvmsg` with room for control data, whose size the kernel has overwritten by then; `sendmsg` with control data to TCP; `pwritev2`; and flags such as `MSG_PEEK` and `MSG_ZEROCOPY`.
 - Processors other than x86-64, and a vDSO with under 512 bytes to spare after its code.
 

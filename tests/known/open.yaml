@@ -16,7 +16,7 @@ bugs:
   - name: move-can-still-cut-a-transfer-short
     kind: lost data
     text: >-
-      A blocked `write` that is partly done returns a short count if its mover is killed just as it stops that thread. So do [a few rare calls](journal/bugs/stop-cuts-a-transfer-short.md#what-remains) at any live move, such as `pwritev2` to a pipe. A program that ignores the count loses the rest. Write the rest, as after any signal.
+      A blocked `write` that is partly done returns a short count if its mover is killed just as it stops that thread, or if the thread then gets no processor for 10 s. So do [a few rare calls](journal/bugs/stop-cuts-a-transfer-short.md#what-remains) at any live move, such as `pwritev2` to a pipe. A program that ignores the count loses the rest. Write the rest, as after any signal.
     tests:
       - {package: internal/linux/trace, name: TestATransferSurvivesATracerThatEndsAtOnce}
       - {package: internal/linux/trace, name: TestAStopCutsNoRareTransferShort}

@@ -32,7 +32,11 @@ var stops = map[string]func(pid int) error{
 		})
 	},
 	"throttle": func(pid int) error {
-		return spare.Thread(func() error { return Hold(threadsOf(pid), time.Now()) }) // Most threads are slower to stop.
+		err := spare.Thread(func() error { return Hold(threadsOf(pid), time.Now()) }) // Most threads are slower to stop.
+		if errors.Is(err, errRunning) {
+			return nil // One sleeps outside any transfer, as in a page fault. The throttle too then ends its thread, and goes on.
+		}
+		return err
 	},
 	"job control": func(pid int) error {
 		must(0, unix.Kill(pid, unix.SIGSTOP))
@@ -87,6 +91,20 @@ func TestAStopCutsNoTransferShort(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAStopThatGivesUpCutsNoTransferShort(t *testing.T) {
+	program := compileTransfers(t)
+	defer func(patience, grace time.Duration) { stopPatience, runnableGrace = patience, grace }(stopPatience, runnableGrace)
+	stopPatience, runnableGrace = 0, 0
+	err := playStops(t, program, "busy", 300, func(pid int) error {
+		stopPatience += time.Microsecond // So it gives up at one thread or another.
+		_ = stops["freeze"](pid)
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 	"unsafe"
@@ -69,8 +70,17 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 	var stacks stackReader
 	defer stacks.close()
 	var inHandler error // The others must stop all the same, or they could not be let go.
+	var slow []Thread
+	defer func() {
+		if len(slow) > 0 {
+			g.giveUp(slow)
+		}
+	}()
 	settle := func(t Thread) error {
 		err := t.settle(deadline, outside, &stacks)
+		if errors.Is(err, errRunning) && !isEnding(int(t)) { // The stop then fails.
+			slow = append(slow, t)
+		}
 		if errors.Is(err, ErrInHandler) {
 			inHandler = err
 			return nil
@@ -98,7 +108,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			err := settle(t)
 			if err == nil {
 				stopped++
-			} else if !isEnding(int(t)) {
+			} else if slices.Contains(slow, t) || !isEnding(int(t)) {
 				failure = cmp.Or(failure, err)
 			}
 		}
@@ -159,7 +169,7 @@ func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) er
 // begun under PTRACE_SYSCALL unless that ends a handler, and reads the registers.
 func (t Thread) awaitPlainStop(deadline time.Time, regs *unix.PtraceRegs) (tookCallBack bool, _ error) {
 	for {
-		stop, err := t.waitUntil(deadline)
+		stop, err := t.awaitStop(deadline)
 		if err != nil {
 			return tookCallBack, err
 		}

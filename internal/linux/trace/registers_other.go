@@ -21,6 +21,16 @@ func rewound(unix.PtraceRegs) unix.PtraceRegs        { panic(unsupported) }
 
 func (Thread) carryOnCall() error { return nil }
 
+func (Call) failsAtStop() bool { return false }
+
+// releaseSlow leaves them to the end of their tracer.
+func releaseSlow(slow []Thread, _ func(Call) bool) error {
+	if len(slow) > 0 {
+		return errRunning
+	}
+	return nil
+}
+
 // FinishTransfers finishes none but on x86-64.
 func FinishTransfers([]int) (bool, error) { return false, nil }
 

@@ -4,7 +4,6 @@ package trace
 import (
 	"errors"
 	"os"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -142,32 +141,7 @@ func Hold(tids []int, until time.Time) (failure error) {
 	for _, t := range held {
 		failure = errors.Join(failure, t.ptrace(unix.PTRACE_DETACH, 0))
 	}
-	return errors.Join(failure, releaseSlow(slow))
-}
-
-// stopPatience bounds the time for which some threads of a process wait for another to stop. Tests raise it.
-var stopPatience = 250 * time.Millisecond
-
-// releaseSlow lets each of some threads go as soon as it has stopped. They have been interrupted, and may only be waiting for a
-// processor, so their calls would end early if they were just dropped.
-func releaseSlow(slow []Thread) (failure error) {
-	for deadline := time.Now().Add(stopPatience); len(slow) > 0; {
-		if time.Now().After(deadline) {
-			return errors.Join(failure, errRunning)
-		}
-		slow = slices.DeleteFunc(slow, func(t Thread) bool {
-			stop, err := t.waitUntil(time.Now().Add(100 * time.Microsecond))
-			if errors.Is(err, errRunning) {
-				return false
-			}
-			if err == nil {
-				err = errors.Join(t.carryOnCall(), t.Detach(stop))
-			}
-			failure = errors.Join(failure, err)
-			return true
-		})
-	}
-	return failure
+	return errors.Join(failure, releaseSlow(slow, Call.failsAtStop))
 }
 
 // Continue sends a stopped process SIGCONT, and returns once that has told its parent, which it does as it wakes.

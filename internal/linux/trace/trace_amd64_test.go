@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 		must(os.Stdin.Read(make([]byte, 1)))
 		panic(unix.Exec("/proc/self/exe", os.Args, nil))
 	}
-	stopPatience = time.Minute // A busy machine must fail no test.
+	stopPatience, releaseTimeout = time.Minute, time.Minute // A busy machine must fail no test.
 	m.Run()
 }
 

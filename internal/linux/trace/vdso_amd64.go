@@ -48,7 +48,7 @@ func (t Thread) leave(c Code, stacks *stackReader, deadline time.Time, regs *uni
 			}
 			left--
 		}
-		if time.Now().After(deadline) {
+		if time.Since(deadline) > runnableGrace { // Other threads may have used up the rest.
 			return errors.New("a thread stays in the vDSO")
 		}
 		if isAtCall, err = t.burst(deadline, regs); err != nil {

@@ -308,8 +308,10 @@ func (l *lineage) stopChild(v *visit) error {
 			return nil
 		case v.kin.isSteady():
 			stoppedIn = v.kin.Run
+			began := time.Now()
 			err := v.hold.stop(v.pid, trace.Code{Start: v.kin.VDSO, End: v.kin.VDSO + l.clockCode.End - l.clockCode.Start})
 			if err == nil {
+				deadline = deadline.Add(time.Since(began)) // A stop has its own bound, and one that was slow still counts.
 				continue
 			}
 			failure = err
