@@ -99,3 +99,64 @@ That redis's rounds stop shrinking at about 8 MiB and 30 ms, so its target of 25
 
 In three runs the excess was 530 to 700 MiB for most of the drain, of which 170 was containers that had grown. The rest lay outside every container, so in the movers and the agent.
 Single samples reached 3,855 and 4,433 MiB, about the size of the busy redis. That suggests a count of a copy that is being freed, but it was not proved.
+
+## A second look at the worst stall
+
+**No regression was found.** d57cb505 had seemed worse than ee4dbecc, but they had never run in turn. Here they did, with the stamps of each step switched on, and seeds 11000 to 11002.
+
+| Build | p99 stall, ms | Drain, s | Stolen |
+|---|---|---|---|
+| ee4dbecc | 27,846; 312; 618 | 83; 48; 58 | 6.9; 0.14; 2.4 |
+| 82e473d9 | 1,446; 1,031; 379 | 51; 45; 53 | 0.33; 0.19; 0.43 |
+
+One build's runs differ by more than the builds do, so three pairs cannot rule out a small loss either. Every value was right in these runs and in all below.
+
+**The busy redis's stall is the backlog that its throttle builds.** A typical run had these rounds, and a stall of 952 ms, of which the freeze was 146:
+
+| MiB | 4,706 | 647 | 348 | 227 | 168 | 126 | 87 | 40 | 11 |
+|---|---|---|---|---|---|---|---|---|---|
+| ms | 21,770 | 3,588 | 1,839 | 1,196 | 890 | 606 | 390 | 196 | 94 |
+| Throttle, % | 0 | 0 | 0 | 0 | 0 | 50 | 75 | 90 | 90 |
+
+Its late rounds go at about 190 MiB/s, which is hardly faster than it dirties pages. When the same rounds went at 350 MiB/s, in the smaller drain below, they shrank to 13 MiB with no throttle, and it froze for 43 ms.
+The drain does better when the redis happens to finish after the other moves. It runs for 21 to 40% of the time and waits for a core for 42 to 72%.
+
+### Smaller drains
+
+These have 45 containers, with the busy redis at 2 GiB, and one seed. Each row is one change by itself, and each figure one run.
+
+| Change | Worst group's p99, ms | p99 of writes in a copy | The redis waits for a core, % | Stolen |
+|---|---|---|---|---|
+| None | 223; 239; 535 | 126; 142; 146 | 43 to 58 | 0.94; 0.75; 0.04 |
+| `--source-cores 8` | 359; 191 | 86; 43 | 11 to 32 | 2.5; 0.55 |
+| Each machine's cgroup has 256 times the weight | 410 | 172 | 43 to 54 | 0.06 |
+| The nodes run at nice 0 | **2,047; 7,140** | 763; 5,726 | 43 to 57 | 0.83; 0.22 |
+| `--no-busy-poll` | 241 | 132 | 48 to 54 | 0.11 |
+| Both movers have a freeze's weight in late rounds | 281 | 98 | 46 to 56 | 1.1 |
+| CUBIC | 299 | 142 | 44 to 58 | 0.05 |
+| A conduit's cipher has a thread of its own, at nice 0 | 211 | 80 | 39 to 52 | 0.04 |
+
+**So about half of that waiting comes from the benchmark's other machines,** with which a source shares its cores. Weighing the machines above the load's generator changed nothing. The agents need their priority.
+
+The last row looked best, and was repeated with the busy redis at 3 GiB, beside two gentler throttles. The gentle one rises to 50, 75 and 90% only for rounds of over 30, 60 and 120 ms, in place of 30 for all. At 90% it freezes once a round takes 120 ms.
+
+| Change | Worst group's p99, ms | p99 of writes in a copy | Stolen |
+|---|---|---|---|
+| None | 118; 156; 189 | 76; 67; 92 | 0.11; 0.44; 0.08 |
+| The cipher at nice 0 | 181; 226 | 55; 96 | 0.22; 0.11 |
+| No throttle | 151; 182; 213 | 88; 63; 80 | 0.07; 0.05; 0.63 |
+| The gentle throttle | 184; 163; 130 | 85; 73; 69 | 0.61; 0.09; 0.23 |
+| The gentle throttle, and the cipher at nice 0 | 131; 121 | 67; 60 | 0.11; 0.09 |
+
+**Wrong guess:** that stalls of about 200 ms, which several containers have at one instant, were TCP's timer after a loss. In one traced drain the commonest drops were duplicates, and no thread waited over 82 ms for a core at once. Those stalls are not explained.
+Half of the time in waits of over 1 ms, among the five programs that caused the most, ended as a node's thread left the core.
+
+### The gentle throttle in the whole scenario
+
+| Seeds 11200 to 11202, in turn | p99 stall, ms | The busy redis's freeze | Drain, s | Stolen |
+|---|---|---|---|---|
+| As it is | 903; 952; 760 | 137; 146; 159 | 43; 45; 54 | 0.04; 0.04; 0.19 |
+| Gentle | 669; 1,218; 463 | 204; 249; 100 | 44; 44; 53 | 0.06; 0.05; 1.2 |
+
+It has the best run and the worst, so **it was not kept, and nor was any other change here.** The backlog builds in rounds of 400 to 1,000 ms, which are above all its thresholds.
+No throttle at all was not tried at this size. The rounds need about twice their rate, so the connection between the movers is still the next step.
