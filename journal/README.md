@@ -1,13 +1,16 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. Its figures are
-those of the time; the [docs](../README.md#documentation) have today's.
+those of the time; the [docs](../README.md#documentation) have today's. The authors, testers and reviewers that entries
+mention were all models.
 
 | File | Records |
 |---|---|
 | **The whole** | |
 | [why-this-design](why-this-design.md) | Why hosts cache, routers correct and one store decides |
 | [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
+| [the-manual](the-manual.md) | The manual's layout, and what following its guide word for word found |
+| [adding-a-kind-of-state](adding-a-kind-of-state.md) | A trial of adding one from the overviews, and which packages are still too large |
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and how containers run on workers |
@@ -150,4 +153,5 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [killed-dump](killed-dump.md) | Surviving CRIU's death |
 | [edition-4](edition-4.md) | What cluster version 0.6 changes in the log |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What they cost a drain together |
+| [bugs-by-cause](bugs-by-cause.md) | Every entry of bugs/, under its main cause (generated, and model-labelled) |
 | [bugs/](bugs) | One file for each: who found it, how it showed, its cause, the fix, its test and its cost |

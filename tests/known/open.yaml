@@ -81,7 +81,7 @@ bugs:
   - name: move-loses-a-late-signal
     kind: wrong answer
     text: >-
-      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond. So is one that is sent to a single thread late in a freeze. Send it through containerd or Podman, which wait for the move's end.
+      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond. So is one that is sent to a single thread late in a freeze, and any `SIGURG` in a freeze. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
   - name: criu-parts-a-mapping-from-its-descriptor
@@ -112,7 +112,7 @@ bugs:
   - name: round-delays-a-close
     kind: wrong answer
     text: >-
-      A live move holds each of a running task's files for a moment, as a reader of `/proc/PID/fdinfo` does. A `close` in that moment takes effect late, so a program that binds the same port again at once can get `EADDRINUSE`. Try again.
+      A live move holds each of a running task's files for a moment, as a reader of `/proc/PID/fdinfo` does. A `close` in that moment takes effect late, so a program that binds the same port again at once can get `EADDRINUSE`. Try again. A socket that is closed without `EPOLL_CTL_DEL` can then still report an event. A dry run does the same.
     tests:
       - {package: internal/move/standby, name: TestAPortIsFreeOnceItIsClosedDuringARound}
   - name: move-closes-a-lucene-index
