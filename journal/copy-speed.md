@@ -155,7 +155,7 @@ Half of the time in waits of over 1 ms, among the five programs that caused the 
 
 | Seeds 11200 to 11202, in turn | p99 stall, ms | The busy redis's freeze | Drain, s | Stolen |
 |---|---|---|---|---|
-| As it is | 903; 952; 760 | 137; 146; 159 | 43; 45; 54 | 0.04; 0.04; 0.19 |
+| As it is, 6a008908 | 903; 952; 760 | 137; 146; 159 | 43; 45; 54 | 0.04; 0.04; 0.19 |
 | Gentle | 669; 1,218; 463 | 204; 249; 100 | 44; 44; 53 | 0.06; 0.05; 1.2 |
 
 It has the best run and the worst, so **it was not kept, and nor was any other change here.** The backlog builds in rounds of 400 to 1,000 ms, which are above all its thresholds.

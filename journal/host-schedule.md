@@ -111,7 +111,7 @@ That gained nothing that could be seen: the same redis was still throttled, from
 
 ## Against 0.6
 
-ce5fe74e and the nodes of 03d60170 ran in turn under the same benchmark, on fresh seeds. This has all of the release's changes, and not only the schedule's. [performance.md](../docs/performance.md#containers-on-one-machine) has the totals.
+ce5fe74e and the nodes of 03d60170 ran in turn under the same benchmark, on fresh seeds. This has all of the release's changes, and not only the schedule's. [Figures of earlier builds](figures-of-earlier-builds.md#containers-on-one-machine) has later totals.
 
 | `container-rack`: p99 stall, ms | ce5fe74e | 0.6 |
 |---|---|---|

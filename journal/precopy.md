@@ -56,7 +56,7 @@ These were first tried in a prototype with no agents, on a redis under 20,000 wr
 The last is lost in the noise at this size. In CRIU's log that search took 14 ms at 4 GiB. Likewise, keeping the arena from the helpers that a container's restore forks removes two steps that took 24 ms at 16 GiB.
 A further GiB of shared memory made a freeze of 43 to 54 ms one of 111 to 162, on those three cores. A JVM's 14 MB of written file pages took about 35 ms through CRIU, and take 10 to patch in.
 
-The [manual](../docs/performance.md#large-tasks) has the figures on idle cores. The target of 50 ms is missed, and that of 75 for containers is met in two moves of five. The prototype's 28 ms had no agents, checks or container.
+[Another entry](figures-of-earlier-builds.md#large-tasks) has the figures on idle cores. The target of 50 ms is missed, and that of 75 for containers is met in two moves of five. The prototype's 28 ms had no agents, checks or container.
 Up to 4 GiB, CRIU's fixed cost binds. Beyond that the one fork and the last scan do, at about 2 ms a GiB together. The copy runs at about 0.5 GiB a second, so a fifth is sent twice.
 
 A faster last scan was considered and not built. `PAGEMAP_SCAN` has a quick path that lists only written pages, but we could not be sure that every kernel lists a freed page table there, and stale pages would then be kept.
