@@ -105,7 +105,7 @@ Each ran to its end once, on Debian's 6.12.117, 7.3.11 and 7.2.12, and on the co
 | `weights-are-put-back` | Holds. The container's weight was 20, 4,999 in the freeze, and 20 after its mover was killed. |
 | `target-lacks-a-profile` | Holds. |
 | `kinds-are-carried-on-an-older-kernel` | On 6.12 one row failed, for a clock's reading that came 357 ms late on starved cores. No declaration was lacking. |
-| `first-steps`, `containers-return-after-a-boot`, `drain-servers`, `podman-after-a-move` | **Not run to their end.** So the units' order and the scopes' drop-in are untried. |
+| `first-steps`, `containers-return-after-a-boot`, `drain-servers`, `podman-after-a-move` | **Not run to their end.** The units' order and the scopes' drop-in have since been tried [under systemd in namespaces](the-manual.md#how-it-was-followed). |
 | `tests/stock/run` as a whole | **Not run.** Its steps were, one by one. |
 
 - Four moves aborted since the target was silent for its 500 ms, each within a minute of a restart of its agent. Emulation is the likely cause, and that was not proven.
