@@ -315,3 +315,8 @@ The product now lets `NewTask` go on for 5 s after an abort, as it already let P
 That cause is not proved. 360 kills of a mover at random moments, 3,500 cancellations at random moments and 41 runs of the case itself gave no hang.
 
 In the same run, at a load of 350, twelve other jobs failed. Nine were on two sets of cores that other tests were crowding, and we put them down to that.
+
+## The standby's tests on crowded cores, after those fixes
+
+On six cores that other work shared, at loads of 100 to 300 for the machine's 32, the whole package passed 49 times, and 5 times under the race detector. Its tests with restless tasks and random moves passed 141 more runs, 15 of them under the detector. No random move was refused.
+"The thread has not stopped" did not appear, and its limit of 250 ms stands. [The garbled state](bugs/garbled-state.md) lies in the pipeline's streams, which these tests do not use, and is still unexplained.
