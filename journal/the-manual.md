@@ -44,9 +44,9 @@ It was `tests/stock/build-image`'s, without the other kernels and servers, and w
 | 4 | **Not followed** | Followed |
 | 5 | **Not followed** | **Not followed.** `tests/kubernetes/run` plays its three blocks, which differ only in comments from those that it played before. |
 | 6 | **Not followed** | Followed, with the power cut and the restore |
-| 7 | **Not followed** | Followed, but **from the same release to itself** |
+| 7 | **Not followed** | Followed, also from the package of 0.6. A client's connection lasted through that roll, and through a move after it. |
 
-Pages 2, 3, 4, 6 and 7 ran in one go, in namespaces, just before 11565f71. Page 3 then gained two sections and three waits. Its final text has not been played from end to end.
+At 3fc10707, pages 2, 3, 4, 6 and 7 ran in one go, on fresh machines in namespaces. The script checks exit codes, and not what is printed.
 
 These were not followed anywhere:
 
