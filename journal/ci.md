@@ -114,3 +114,6 @@ We had thought that `SCHED_IDLE` made that harmless. These are the seconds of tw
 In a sixth run, beside much other work and with 25% stolen, eleven of those scripts ran out of time. Short scripts have run for minutes under as much theft, and none failed.
 So the run now has stages: every build, then the long scripts with two cores each, then the rest. No limit has changed. It replaces the orderings of builds and audits.
 Raising the limits would have been simpler, but would hide a script that has become slower.
+
+With the stages, a run with nothing beside it passed in 757 s, with 2 to 17% stolen. The builds ended after 44 s. With 17% stolen, the two scripts above took 35 and 27 s, against 79 and 49 s before.
+That is one run. The one before the stages took 685 s, so they may cost a minute, and the 12 minutes are missed.

@@ -81,7 +81,7 @@ bugs:
   - name: move-loses-a-late-signal
     kind: wrong answer
     text: >-
-      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond. So is one that is sent to a single thread late in a freeze, and any `SIGURG` in a freeze. Send it through containerd or Podman, which wait for the move's end.
+      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond. So is one that is sent to a single thread late in a freeze, and a `SIGURG`, `SIGCHLD`, `SIGTRAP`, `SIGSTOP` or `SIGCONT` at any time in one. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
   - name: criu-parts-a-mapping-from-its-descriptor
