@@ -3,6 +3,81 @@
 Each tester was a model that had not written the code. It had the promises and the known bugs, and showed each find on unchanged programs, by a script with a control.
 The scripts are in `tests/faults/testdata`.
 
+## Of release 0.7 as a whole, and of its last changes
+
+Every run had four cores, and shared them with other work, at a load of 75 to 350 on 32 cores. So no figure here is one of speed.
+
+**The tool** `holds-containers-answer-rightly-through-drains` gained `transfers.c`, whose threads are nearly always in a blocking write or receive, with or without signals.
+
+### Found
+
+| What | Engine | Commit | How | Fixed in |
+|---|---|---|---|---|
+| **One bit of a program's memory is flipped,** where the stack of a thread that has ended had been. It took no fault, and six containers of six met it. | Standby | 82e473d9 | The old activity `stacks`; `standby-flips-a-bit-in-a-former-stack` | [87dbbb3a](bugs/standby-flips-a-bit-in-a-former-stack.md). It then held through 102 moves. |
+| **A write is still cut short,** with no fault, if its thread takes over 250 ms to get a processor. Two runs of two met it, in 32 and 62 moves. The package's tests had raised that limit to a minute. | Standby | 987f8a39 | `transfers` | d86c8d09. It then held through 106 moves. |
+| A periodic POSIX timer loses ticks: 12 of 83 in one move. | CRIU | b704e315 | `posix-timers`, once it had made too many timers for a standby | bc5b6a03. It held in the last record. |
+| A `select` with a timeout does not count the freeze, and so ended 1 s late. Linux restarts it so after any stop. | CRIU | d86c8d09 | `timed-waits`, under freezes of 0.5 s and more | Not changed |
+| A `SIGURG` that is sent in the freeze is lost, and no page said so. | Both | b376c8ed | Only reading | Listed in `move-loses-a-late-signal` |
+
+**The flipped bit was a regression that an existing activity shows within a minute.** The fix for robust mutexes (20d84488) brought it. CI does not play that script, so play all its activities after any change to a standby.
+The fault's offset led to the cause: it was the second word of glibc's robust list head, and only one function writes there.
+
+**Wrong guesses.** Neither a small CPU quota nor a small share beside busy neighbours cut a Python's `print` short, though both aborted moves with `the thread has not stopped`. So that find has no script of its own.
+By reading, a handler that interrupts the finisher seemed to return into code that the target lacks. But such a thread is not frozen, and `signalled-transfers` held.
+
+### Checks of the release
+
+| Check | Commit | Result |
+|---|---|---|
+| The README's demo from a clean clone | 82e473d9, 3fc10707 | Every promise held. |
+| The package, installed by `dpkg -i` in private namespaces: `perch up` to `perch down`, the steps for a replica, a router and a host, a second installation and a purge | 82e473d9, 3fc10707 | All worked. There is no systemd here, so the units' commands were run by hand. |
+| Stores, backups and agents' state of 0.3 (686155f), 0.4 (b09b92a), 0.5 (9303c322) and 0.6 (03d60170), with an open connection | 82e473d9 to 417476e0 | All open whole. `holds-data-of-0-3-opens-whole` is new. |
+| 215 variants of a host's and a gateway's settings, `cluster.yaml`, a plan in YAML and JSON, and two scenarios, as people save or type them | 82e473d9 | None was misread, and each refusal named its cause. |
+| The 62 `holds-...` scripts that CI does not play | 82e473d9 to 3fc10707 | 60 hold. `holds-ordinary-tasks-move` **fails** in one of its 92 cases, played in parts: a program of 151 processes is refused unharmed, since its forecast of 2.6 s is over the new default of 2 s. `holds-pods-checkpoint-outlasts-its-sources-reboot` failed in its set-up, with "the target does not restore", and so showed nothing. |
+| The 602 other scripts that CI does not play | 417476e0 to 78447ea3 | Only 106 were played, among them all 97 that move containers. 94 held, and 12 showed their open bugs. |
+| The judge and the scenarios since 03d60170, by reading | 6d0d05b5 | None is easier. The judge has one new name, and four scenarios are new. The simulation excuses a host whose CPU it limits, which only new tests do. |
+| b376c8ed and 6af0972a, by reading | | Sound, but for `SIGURG` above. No test shows that the watch on a new mover spares one that has claimed its listener. |
+
+**Six scripts had gone stale,** since nothing plays them. Four compared old and new output whole, and failed on `hosts_out` and `frozen_us`, which 0.6 lacks. Two test CRIU, and had come to run a standby. All six hold now.
+So `perch scheduler get` prints `hosts_out` as 0 while the leader is of 0.6.
+
+**Runs that showed nothing.** Some twenty ran out of time, or committed too few moves, on the crowded cores. Four clusters of Kubernetes at once also met the tester's own limit on memory. Those were played again with less beside them.
+`holds-saved-writes-under-faults` then ran for 90 s in place of 30, `holds-busy-programs-move` played four of its seven programs again, and `precopy-misses-a-write-in-a-frozen-container` had 150 s.
+
+### What held
+
+At 73b4ad8e, about 40 activities, redis, memcached, a JVM, SQLite and Go went through 241 moves with cancels. Only the finds above went wrong.
+
+These are the records of the final code, 3fc10707:
+
+| Run | Engine | Seed | Record | Result |
+|---|---|---|---|---|
+| `tests/checker`, with kills, pauses, cuts, a power cut, and empty, old and damaged disks | | 7611 | 22,941 calls, 3,483 moves, 175,476 messages | Held, with the 2 s |
+| The same with restores, a vouch, containers and gateways | | 7612 | 29,667 calls, 1,603 moves, 131,140 messages | Held |
+| Drains of redis, a forked SQLite, Go and two busy programs under containerd | Standby, and CRIU twice | 7613 | 34,588 requests, 22 moves, 100 faults | Held |
+| Drains of redis, SQLite, Go and a busy program under Podman | CRIU | 7614 | 28,362 requests, 3 moves | No answer was wrong, but too few moves committed for a verdict. |
+| The same under containerd, for longer, with fewer faults a minute and less beside it | CRIU | 7614 | 82,579 requests, 80 moves, 142 faults | Held |
+| A cluster of 0.6 is rolled forward, back, forward again and finished, under load (`ROLL=1`) | Both | | 64,630 requests, 42 moves, 24 restarts | Held |
+
+In the roll, a host of 0.6 again left a container's read-only `/lib` writable for good, so CRIU carried it from then on. The promises were first listed anew from the manual's changes.
+
+**Not tested:** two kernels, separate machines, systemd, and Kubernetes beyond its `holds-...` scripts. No record covers limits on stalls, spread groups or the budget of hosts. The drains have no bad disks; `tests/checker` has them for replicas and routers.
+
+### Changed tests
+
+Every change to an existing test since 82e473d9 was read. Those that are not here only follow a moved page or a new argument, or add cases.
+
+| Change | Verdict |
+|---|---|
+| `TestAProgramMovesUnderItsOwnLimits` runs its case `ulimit -n 64` privileged, if the machine lacks `CAP_SYS_RESOURCE` | **Looser.** A confined program with a low hard limit is no longer tested there, and its move can really abort. |
+| The tests' stand-in for the pipeline freezes after 20 long rounds, where it refused after 100 | As strict on data, and more attempts are checked. No test of that package now demands that rounds shrink. |
+| The tests of `trace` give a thread a minute to stop | That hid the short write above. `TestAStopThatGivesUpCutsNoTransferShort` now covers it. |
+| The rounds refuse a running task only after 32 looks, and leave more differences to the freeze | As strict, since the freeze still reads once and refuses. It no longer objects to `PF_POSTCOREDUMP`, and counts a firing alarm as set. |
+| `move-loses-a-timer-that-is-due` asks for the fault once | As strict, since the program keeps its fault. |
+| The tests of an unbuffered Python and of what only x86-64 restores are deleted | Their code is gone. The new tests demand a whole write, and a refusal of every live move. |
+| `TestATimerKeepsTheOverrunsOfItsLastSignal` became a row that must pass; `drain-sends-every-twin-to-one-bad-node` checks its set-up | Stricter. |
+| `packaging/check` plays `demo rack`, and compares the list of pages in place of two links | As strict. The package's `demo server` is not played there. |
+
 ## Of trees, more kinds of descriptor, pins and stall limits
 
 This processor has AMX and protection keys. Every run had three cores, so no figure here is one of speed. Each move's engine was read from the task's history.
