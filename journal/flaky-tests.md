@@ -320,3 +320,17 @@ In the same run, at a load of 350, twelve other jobs failed. Nine were on two se
 
 On six cores that other work shared, at loads of 100 to 300 for the machine's 32, the whole package passed 49 times, and 5 times under the race detector. Its tests with restless tasks and random moves passed 141 more runs, 15 of them under the detector. No random move was refused.
 "The thread has not stopped" did not appear, and its limit of 250 ms stands. [The garbled state](bugs/garbled-state.md) lies in the pipeline's streams, which these tests do not use, and is still unexplained.
+
+## A spread that left 1.3 s for a live move
+
+`deadline-moves-a-spread-drain-cold` failed again, with 17% stolen, so the earlier fix was not enough. Of its deadline of 20 s, 15 are kept for cold moves. The spread took a share of the other 5, and so left the last move no fixed time at all.
+A spread now keeps 5 s for a live move, and with less than that it starts every move at once.
+
+| Copies of the script at once, on 32 cores | Before | After |
+|---|---|---|
+| 1: the drain's time | 3.5 s | 1.4 s |
+| 8: the drain's time, in 24 runs | 3.5 to 3.7 s | 1.5 to 2.2 s |
+| 24: runs in which a program went cold | 47 of 48 | 46 of 48 |
+
+In the last row the moves themselves take over 5 s, and going cold is right. The script's header now asks for four cores, where it shared them with three other jobs. Its deadline and verdict are unchanged.
+`TestASpreadLeavesItsLastLiveMoveTheLittleTimeThatThereIs` is exact.

@@ -79,6 +79,23 @@ func TestADeadlineAllowsForASlowLink(t *testing.T) {
 	}
 }
 
+func TestASpreadLeavesItsLastLiveMoveTheLittleTimeThatThereIs(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = 4 * time.Second // of the 5 before they must go cold
+	first := r.create(3, "h0")
+	d := r.drain(state.StartDrain{Over: 10 * time.Minute})
+	r.run(100 * ms)
+	deadline, began := 20*time.Second, r.now
+	d.update(state.UpdateDrain{Deadline: &deadline})
+	for task := first; task < first+3; task++ {
+		r.leader.drains[r.m.Drain(d.key)].assessed[task] = &assessed{Assessment: wire.Assessment{Cold: wire.ColdIfAsked, StopTimeout: 10 * time.Second}, at: r.now}
+	}
+	r.until(time.Minute, func() bool { return len(r.m.TasksOn(r.m.HostNamed("h0"))) == 0 })
+	if took := r.now.Sub(began); took > 5*time.Second {
+		t.Errorf("the last move ended after %v", took)
+	}
+}
+
 func (r *rig) hearRoomOf(h *fakeHost, room wire.Room) { r.Receive(r.now, h.locator, &room) }
 
 func TestATargetThatIsBusyWithAnotherArrivalIsNotBarred(t *testing.T) {

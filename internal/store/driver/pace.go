@@ -55,6 +55,10 @@ func (r *drainer) over() time.Duration {
 	return r.drain.Over
 }
 
+// liveSlack is the least time that a spread leaves for its last live move. A share of the time would be too little when that
+// is short, and a move that runs out of it costs its task its memory.
+const liveSlack = 5 * time.Second
+
 // fitSpread shortens the spread if the last move would begin too late to be live. The starts then take half of the time
 // that there is, which leaves the rest for the moves themselves.
 func (r *drainer) fitSpread(now time.Time) {
@@ -68,7 +72,7 @@ func (r *drainer) fitSpread(now time.Time) {
 				continue
 			}
 			if left++; r.known(task).Cold.Possible() {
-				cold = max(cold, r.known(task).StopTimeout+s.copyTime+coldSlack)
+				cold = max(cold, r.known(task).StopTimeout+s.copyTime+coldSlack+liveSlack)
 			}
 		}
 	}
