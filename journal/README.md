@@ -12,6 +12,7 @@ mention were all models.
 | [the-manual](the-manual.md) | The manual's layout, and what following its guide word for word found |
 | [adding-a-kind-of-state](adding-a-kind-of-state.md) | A trial of adding one from the overviews, and which packages are still too large |
 | [promises-of-0-7](promises-of-0-7.md) | What 0.7 promises anew, and which of that an independent record covers |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Measurements that the page of figures no longer has |
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and how containers run on workers |

@@ -370,3 +370,19 @@ A second reader then checked the tests that the mends had changed. Three had los
 Of the tests that the second fixes changed, the testers found four weaker: two of abusive clients, `checkpoint-delivers-a-message-again` and `dry-run-misses-deleted-files`.
 Of those that the third fixes changed, three scripts of files had lost their point, and have the tester's corrections. `TestListingAndLimits` lists a large rack again.
 Three are still looser: no test bounds the time to fence a host past 8 revocations, the simulated operator always keeps the peerings, and no simulated host is fenced after a registration has displaced it.
+
+## The records again, after the last fix
+
+Another tester read b17d6941, 02406da7 and b704e315, found them sound, and repeated the records on b17d6941.
+
+| Run | Seed | Size | Verdict |
+|---|---|---|---|
+| `tests/checker`, with bad disks | 7711 | 19,415 calls, 2,400 moves | Held |
+| `tests/checker -exact=false` | 7712 | 33,627 calls, 1,547 moves | **Failed** |
+| Drains by standbys | 7713 | 113,314 requests, 100 moves, 114 faults | Held |
+| Drains by CRIU, under containerd | 7714 | 78,688 requests, 96 moves, 111 faults | Held |
+| A roll from 0.6 | | 48,006 requests, 42 moves, 24 restarts | Held |
+| The twelve scripts on deadlines and spreads | | | Held |
+
+**The failure is unexplained.** The checker said 99 times that "a router gave a name's wrong holder", first 0.7 s into a vouch. Its record was not kept. Two replays of that seed held, as did four seeds with many vouches.
+The tester suspects the checker: `namer` in `tests/checker/names.go` leaves out writes whose outcome is unknown because their request was forgotten, and those may have committed. Such writes came at every later vouch. That is not proved, so a wrong answer by a router is not ruled out.
