@@ -204,3 +204,23 @@ func TestAnOutsidersSegmentIsRepairedThoughThousandsOvertakeIt(t *testing.T) {
 		t.Errorf("it came %d times", n)
 	}
 }
+
+// A probe takes its packet out of the registry and puts it back, and by then others may have filled the lane's.
+func TestALonePacketIsProbedThoughItsLaneIsFull(t *testing.T) {
+	r := trustingRig(t)
+	r.watch(func(_, _ addr.Locator, _ *wire.Data) bool { return true })
+	r.say(segment("lone"))
+	long := []byte(segment(strings.Repeat("x", 1000)))
+	for id := range addr.ID(40) {
+		port := r.startOnC(100 + id)
+		for range 512 {
+			port.Send(r.now, mover.ID, long)
+		}
+	}
+	r.run(2 * time.Second)
+	r.watch(func(_, _ addr.Locator, _ *wire.Data) bool { return false })
+	r.run(1100 * time.Millisecond)
+	if n := r.heard(mover, "lone"); n != 1 {
+		t.Errorf("it came %d times", n)
+	}
+}

@@ -60,10 +60,9 @@ func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
 	case r == nil:
 		r = newRegistry(p)
 		l.waits.Set(&r.timer, now.Add(l.receiptWait(now, p)))
-	case r.full():
-		packetPool.Put(r.remove(0))
 	}
 	c := newPacket(now, m)
+	r.makeRoom(c)
 	// Linux would drop this copy for its old clock, once the sender has repeated an earlier segment. No agent resends for an outsider.
 	if wire.WayOf(c.payload) == wire.Inward {
 		segment.HideTimestampsOf(c.payload[wire.OutsideHeader:])
@@ -97,6 +96,16 @@ func (r *registry) full() bool {
 	return t.lane.awaited.bytes >= maxAwaitedBytes || n >= t.mostAwaited()
 }
 
+// makeRoom frees the oldest packets of a full registry, until they have paid for a new one. The registry may have none:
+// other peers can fill its lane, and a packet that is sent again under a new number has been taken out.
+func (r *registry) makeRoom(c *packet) {
+	for freed := 0; freed < c.cost() && len(r.packets) > 0 && r.full(); {
+		oldest := r.remove(0)
+		freed += oldest.cost()
+		packetPool.Put(oldest)
+	}
+}
+
 func (r *registry) add(c *packet) {
 	c.registered = true
 	r.packets = append(r.packets, c)
@@ -117,9 +126,14 @@ func (r *registry) remove(i int) *packet {
 type tally struct{ packets, bytes int }
 
 func (t *tally) add(c *packet, n int) {
-	const overhead = 128
 	t.packets += n
-	t.bytes += n * (len(c.payload) + overhead)
+	t.bytes += n * c.cost()
+}
+
+// cost returns the memory that a kept packet takes.
+func (c *packet) cost() int {
+	const overhead = 128
+	return len(c.payload) + overhead
 }
 
 func (r *registry) count(c *packet, n int) {
