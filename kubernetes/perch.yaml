@@ -453,7 +453,7 @@ spec:
       - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: controller
-        image: localhost/perch:0.7
+        image: localhost/perch:0.8
         args: [controller]
         terminationMessagePolicy: FallbackToLogsOnError # so that kubectl describe shows a setting that it refuses
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
@@ -511,7 +511,7 @@ spec:
       - {name: networks, configMap: {name: perch-networks}}
       containers:
       - name: agent
-        image: localhost/perch:0.7
+        image: localhost/perch:0.8
         args: [agent, "--agent=$(IP):7421", --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
         readinessProbe: {httpGet: {path: /readyz, port: 7421}, periodSeconds: 2, timeoutSeconds: 5}
         env:
@@ -559,7 +559,7 @@ spec:
       - {name: settings, configMap: {name: perch, optional: true}}
       containers:
       - name: services
-        image: localhost/perch:0.7
+        image: localhost/perch:0.8
         args: [services, --node=$(NODE), "--agent=$(IP):7421"]
         env:
         - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

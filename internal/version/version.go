@@ -22,11 +22,13 @@ const (
 	V6 Number = 6
 	// V7 writes log edition 5 and snapshot 7.
 	V7 Number = 7
+	// V8 writes log edition 6 and snapshot 8.
+	V8 Number = 8
 
 	// Oldest is the earliest release that this build runs beside. Earlier releases' data opens, and rises to it.
-	Oldest = V6
+	Oldest = V7
 	// Latest is this build's release.
-	Latest = V7
+	Latest = V8
 )
 
 // String returns the release's name, such as "0.5".

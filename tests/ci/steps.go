@@ -121,7 +121,7 @@ func (p *plan) scriptJob(step string, script scripts.Script, env []string) *queu
 	job.After = []*queue.Job{p.buildPerch, p.buildReleases}
 	job.Env = slices.Concat(job.Env, env, []string{
 		"RELEASE=" + p.tool("perch-0.3"), "RELEASE_04=" + p.tool("perch-0.4"),
-		"RELEASE_05=" + p.tool("perch-0.5"), "RELEASE_06=" + p.tool("perch-0.6"),
+		"RELEASE_05=" + p.tool("perch-0.5"), "RELEASE_06=" + p.tool("perch-0.6"), "RELEASE_07=" + p.tool("perch-0.7"),
 	})
 	return job
 }

@@ -112,7 +112,7 @@ func (s *site) finishUpgrade() {
 }
 
 func TestUpgradeRollsFromTheLastRelease(t *testing.T) {
-	const release = "0.6"
+	const release = "0.7"
 	old := binary.Release(t, release)
 	r := upOn(t, old)
 	if _, err := r.api.FinishUpgrade(r.ctx); client.ReasonOf(err) != client.WrongState {

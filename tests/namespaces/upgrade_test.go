@@ -11,12 +11,12 @@ import (
 
 // The programs run under the earlier release's `perch run` throughout.
 func TestUpgradeKeepsNamespacesAndConnections(t *testing.T) {
-	upgradeNamespaces(t, "0.6", func(s *site) [][]*local.Node { return slices.Collect(slices.Chunk(s.Nodes(), 1)) })
+	upgradeNamespaces(t, "0.7", func(s *site) [][]*local.Node { return slices.Collect(slices.Chunk(s.Nodes(), 1)) })
 }
 
 // An earlier release does not roll, so each tier is stopped whole. Its agents' saved state must still open.
 func TestUpgradeOpensTheNamespacesOfEveryRelease(t *testing.T) {
-	for _, release := range []string{"0.3", "0.4", "0.5"} {
+	for _, release := range []string{"0.3", "0.4", "0.5", "0.6"} {
 		t.Run(release, func(t *testing.T) {
 			upgradeNamespaces(t, release, func(s *site) [][]*local.Node {
 				for _, n := range s.Replicas {

@@ -446,7 +446,7 @@ func TestTheLastWordsOfAStoppedStoreHaltNoCanvass(t *testing.T) {
 
 func TestARestoredStoreTakesTheVersionThatTheFleetHadReached(t *testing.T) {
 	for _, c := range []struct{ hosts, router, want version.Number }{
-		{version.V7, version.V7, version.V7}, {version.V6, version.V7, version.V6}, {version.V7, version.V6, version.V6}, {version.V5, version.V7, version.V6},
+		{version.V8, version.V8, version.V8}, {version.V7, version.V8, version.V7}, {version.V8, version.V7, version.V7}, {version.V6, version.V8, version.V7},
 	} {
 		r := censusRigOver(rigOver(t, state.New(0), 2, 1))
 		r.follows = c.hosts
@@ -460,11 +460,11 @@ func TestARestoredStoreTakesTheVersionThatTheFleetHadReached(t *testing.T) {
 }
 
 func TestAHostThatRejoinsLateBringsTheVersionThatItHadReached(t *testing.T) {
-	for _, router := range []version.Number{version.V6, version.V7} {
+	for _, router := range []version.Number{version.V7, version.V8} {
 		r := censusRigOver(rigOver(t, state.New(0), 1, 1))
 		late := r.hosts[0].locator
 		account := r.accounts[late]
-		r.follows, r.accounts[late] = version.V7, nil
+		r.follows, r.accounts[late] = version.V8, nil
 		r.m.Rewind()
 		r.elect()
 		r.Receive(r.now, someRouter, &wire.Hello{Verdict: wire.NoVerdict, Supports: router})

@@ -15,8 +15,9 @@ const (
 	edition3
 	edition4
 	edition5
+	edition6
 
-	latestEdition = edition5
+	latestEdition = edition6
 )
 
 // upgrades convert the state when the log enters an edition. That is one place in the log, so replicas

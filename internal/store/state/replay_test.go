@@ -56,8 +56,10 @@ func TestEntriesOfEdition2ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t
 // The second history of editions 3 and 4 begins in edition 2, and raises the cluster version by its own entries.
 func TestEntriesOfEdition3ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition3) }
 
-// Replicas of 0.6 run beside today's during an upgrade, and one whose digest differs exits.
 func TestEntriesOfEdition4ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition4) }
+
+// Replicas of 0.7 run beside today's during an upgrade, and one whose digest differs exits.
+func TestEntriesOfEdition5ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition5) }
 
 // A failure here means that a rule, a refusal's wording or a layout of the edition has changed. Put the new one behind
 // a test of Machine.edition, or in a call of added. The files are never made again.

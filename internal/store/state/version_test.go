@@ -9,7 +9,7 @@ import (
 
 func TestSnapshotsFollowTheClusterVersion(t *testing.T) {
 	m := New(0)
-	for _, v := range []version.Number{version.V4, version.V5, version.V6, version.V7} {
+	for _, v := range []version.Number{version.V4, version.V5, version.V6, version.V7, version.V8} {
 		raise, err := NewCommand(Key{}, &RaiseVersion{To: v})
 		if err != nil {
 			t.Fatal(err)
