@@ -18,6 +18,7 @@ const (
 	// endingPatience bounds one call of Resume or Discard.
 	endingPatience = 25 * time.Second
 	// A failed Resume loses the task, so it is tried again: a few times, or for as long as a mover may take to restart.
+	// A Resume that was never answered has not failed, and resumeProcesses then begins those tries again.
 	resumeTries, resumePause, restartPatience = 3, 100 * time.Millisecond, time.Minute
 	// endingsAtOnce keeps a crowd of calls from using up their patience while they wait for each other in the mover.
 	endingsAtOnce = 16
@@ -207,21 +208,35 @@ func (e *ending) give(step func(context.Context, mover.Task) error) error {
 	return e.call(func(task mover.Task) error { return step(ctx, task) })
 }
 
-// resumeProcesses runs in a chore, and returns an error if the task is lost.
+// resumeProcesses runs in a chore, and returns an error if the task is lost. Only the mover's answers can lose it: the frozen
+// copy may be the only one, so it waits for a slow or absent mover until the task is stopped or the agent ends.
 func (g *guest) resumeProcesses() error {
 	e := g.ending
 	if e == nil {
 		return nil
-	} else if e.resumed {
-		return e.lost
-	} else if err := g.giveResume(); !e.Task.Untouched { // or else nothing has stopped them
-		return err
 	}
-	return nil
+	if e.resumed && !isUnanswered(e.lost) {
+		return e.lost
+	}
+	for {
+		err := g.giveResume()
+		if e.Task.Untouched { // Nothing has stopped the processes.
+			return nil
+		}
+		if !isUnanswered(err) || !wait.For(g.runtime.ctx, resumePause) {
+			return err
+		}
+	}
+}
+
+// isUnanswered reports whether a step has run out of time, or found its mover down. Neither says anything of the copy.
+func isUnanswered(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, mover.ErrUnreachable)
 }
 
 // undoCheckpoint follows one that failed of its own accord, and returns all that the move's caller must hear. If Resume
-// fails too, the task is lost if a process is left stopped, and otherwise stuck.
+// fails too, the task is lost if a process is left stopped, and otherwise stuck. If Resume has only gone unanswered, the
+// move's abort repeats it.
 func (g *guest) undoCheckpoint(refusal error) error {
 	e := g.ending
 	e.resumed, e.Task.Untouched = true, errors.Is(refusal, mover.ErrUntouched)
@@ -244,10 +259,13 @@ func (g *guest) undoCheckpoint(refusal error) error {
 		}
 	}
 	state := "no process is stopped, and it is listed as stuck"
-	if stopped {
-		e.lost, state = err, "it is left stopped, and so lost"
-	} else {
+	switch {
+	case !stopped:
 		g.recordStuck(e.Attachment, true)
+	case isUnanswered(err):
+		e.lost, state = err, "it stays stopped until its mover answers"
+	default:
+		e.lost, state = err, "it is left stopped, and so lost"
 	}
 	return fmt.Errorf("%.120s; then %.120s; %s", refusal.Error(), err.Error(), state) // so that the move's report has room for both
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/netns"
@@ -135,5 +137,51 @@ func TestDiscardTellsItsCopysNewNamespaceFromAnotherCopy(t *testing.T) {
 			t.Errorf("beside %s, the mover got %d discards, and the record is looked up with %v", name, m.discards, err)
 		}
 		r.Close()
+	}
+}
+
+// A slowMover fails its first Resumes.
+type slowMover struct {
+	mover.Mover
+	failures int
+	fail     func(context.Context) error
+}
+
+func (m *slowMover) Resume(ctx context.Context, _ mover.Task) error {
+	if m.failures == 0 {
+		return nil
+	}
+	m.failures--
+	return m.fail(ctx)
+}
+
+func TestOnlyAMoversAnswersLoseATaskAtItsResume(t *testing.T) {
+	outOfTime := func(ctx context.Context) error {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
+	down := func(context.Context) error { return mover.ErrUnreachable }
+	refuse := func(context.Context) error { return errors.New("the copy is gone") }
+	for name, c := range map[string]struct {
+		mover  slowMover
+		ending ending
+		lost   bool
+	}{
+		"calls that run out of time":      {mover: slowMover{failures: 10, fail: outOfTime}},
+		"a mover that is down for long":   {mover: slowMover{failures: 5000, fail: down}},
+		"a late call after a failed dump": {ending: ending{resumed: true, lost: context.DeadlineExceeded}},
+		"three refusals":                  {mover: slowMover{failures: resumeTries, fail: refuse}, lost: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &Runtime{ctx: t.Context(), cfg: Config{Mover: &c.mover, Logger: slog.New(slog.DiscardHandler)}}
+			r.cfg.Enter = func(f func(time.Time)) bool {
+				f(time.Now())
+				return true
+			}
+			g := &guest{runtime: r, ending: &c.ending}
+			if err := g.resumeProcesses(); (err != nil) != c.lost {
+				t.Errorf("after %s, the task's resumption gives %v", name, err)
+			}
+		})
 	}
 }
