@@ -59,3 +59,16 @@ func TestJobsAreChosenByTheirNames(t *testing.T) {
 		t.Error("a misspelt name passes")
 	}
 }
+
+func TestASkipIsExcusedOnlyWhereTheProcessorLacksTheFlag(t *testing.T) {
+	const text = "# A comment\nTestAnywhere\nTestKinds/tiles amx_tile\nTestKinds/keys ospke\n"
+	excused, err := parseExcuses(text, []string{"fpu", "ospke"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for test, want := range map[string]bool{"TestAnywhere": true, "TestKinds/tiles": true, "TestKinds/keys": false, "TestKinds": false} {
+		if got := excused.MatchString(test); got != want {
+			t.Errorf("%s is excused: %v", test, got)
+		}
+	}
+}

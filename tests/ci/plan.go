@@ -59,7 +59,7 @@ func newPlan(o options, tools string, cores int) (*plan, error) {
 	if p.times, err = readTimes(timesFile); err != nil {
 		return nil, err
 	}
-	if p.maySkip, err = readPatterns(".ci/may-skip"); err != nil {
+	if p.maySkip, err = readExcuses(".ci/may-skip"); err != nil {
 		return nil, err
 	}
 	p.buildPerch = p.background("build:perch", "go", "build", "-buildvcs=false", "-o", tools+"/", "./cmd/perch", "./tests/audit")
@@ -130,21 +130,6 @@ func (p *plan) withCurrentRunc() []string {
 
 func (p *plan) withKubernetes() []string {
 	return []string{"PATH=" + os.Getenv("PATH") + ":" + filepath.Join(p.programs, "kubernetes/bin")}
-}
-
-// readPatterns returns an expression that matches any of a file's lines, except its comments.
-func readPatterns(path string) (*regexp.Regexp, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var patterns []string
-	for line := range strings.Lines(string(text)) {
-		if !strings.HasPrefix(line, "#") {
-			patterns = append(patterns, strings.TrimSpace(line))
-		}
-	}
-	return regexp.Compile("^(" + strings.Join(patterns, "|") + ")$")
 }
 
 // lines runs a command, and returns the lines that it prints.
