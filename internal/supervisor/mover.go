@@ -21,7 +21,6 @@ import (
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/task/records"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -147,42 +146,26 @@ func (m *Mover) startSupervisor(s spec, enter func(func() error) error) (pid int
 // would each wait out the grace of those before them.
 func (*Mover) StepsRunInParallel() {}
 
-// checkSupervisor refuses a task whose supervisor, of an earlier release, would harm it in a check or a move.
-func checkSupervisor(t mover.Task) (supervisorOf06, error) {
-	if hasOldSupervisor(t) {
-		return 0, criu.ErrOldSupervisor
-	}
-	old, err := findSupervisorOf06(t)
-	if err != nil {
-		return 0, err
-	}
-	return old, old.checkSafe()
-}
-
 // Check implements mover.Checker.
-func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
-	old, err := checkSupervisor(t)
-	if err == nil {
-		if report, err = m.dispatcher.Check(ctx, t); err != nil {
-			return report, err
-		}
-		err = old.checkState()
+func (m *Mover) Check(ctx context.Context, t mover.Task) (mover.Report, error) {
+	old, err := hasOldSupervisor(t)
+	if err != nil {
+		return mover.Report{}, err
 	}
-	if o, is := errors.AsType[mover.Obstacle](err); is {
-		report.Obstacles = append(report.Obstacles, o)
-		return report, nil
+	if old {
+		return mover.Report{Obstacles: []mover.Obstacle{criu.ErrOldSupervisor}}, nil
 	}
-	return report, err
+	return m.dispatcher.Check(ctx, t)
 }
 
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
-	if v := version.FromContext(ctx); v != 0 && v < version.V6 { // a target of 0.5 would drop state without a word
-		return errors.New("moves need cluster version 0.6; run `perch upgrade finish`")
-	}
-	old, err := checkSupervisor(t)
+	old, err := hasOldSupervisor(t)
 	if err != nil {
 		return err
+	}
+	if old {
+		return criu.ErrOldSupervisor
 	}
 	m.recoverFiles(t) // of an arrival whose mover died after the release
 	// If a cold move aborts, a container that has no engine needs a parent to start it again.
@@ -191,16 +174,12 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 			return err
 		}
 	}
-	return old.prepare(t, func() error { return m.dispatcher.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
+	return m.dispatcher.PrepareCheckpoint(m.warning(ctx, t), t, preface)
 }
 
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	old, err := findSupervisorOf06(t)
-	if err != nil {
-		return err
-	}
-	return old.checkpoint(t, func() error { return m.dispatcher.Checkpoint(m.warning(ctx, t), t, state) })
+	return m.dispatcher.Checkpoint(m.warning(ctx, t), t, state)
 }
 
 // warning returns the context of a step whose warnings are logged.
@@ -222,7 +201,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		Confinement: Confinement{Privileged: all, Cluster: m.cluster},
 	}
 	if s.Kind != programKind && s.Kind != containerKind || !strings.HasPrefix(string(line), formatMark) {
-		return fmt.Errorf("the source sent %.20q, so it lacks the CRIU mover, or a release before 0.6 started the task", line)
+		return fmt.Errorf("the source sent %.20q, so it lacks the CRIU mover, or a release before 0.7 started the task", line)
 	}
 	if hasEngine(t) {
 		return m.dispatcher.PrepareRestore(ctx, t, rest)

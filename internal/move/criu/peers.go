@@ -23,7 +23,7 @@ type unixPeer struct {
 	Peer        identity
 	// Named tells the end of a connection that was accepted.
 	Named bool `json:",omitempty"`
-	// Name and PeerName are those of a connection's ends. A source of 0.6 sends neither: see [omitted.addUnixNamesOf06].
+	// Name and PeerName are those of a connection's ends.
 	Name, PeerName rawName `json:",omitempty"`
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 // ErrOldSupervisor refuses a task whose supervisor would lose some of its state or files, live or cold.
-var ErrOldSupervisor = mover.Obstacle{Reason: "a release before 0.6 started the task", Remedy: "start it again with this release", EvenCold: true}
+var ErrOldSupervisor = mover.Obstacle{Reason: "a release before 0.7 started the task", Remedy: "start it again with this release", EvenCold: true}
 
 // maxDescription leaves room for the configurations of a large pod.
 const maxDescription = 16 << 20
@@ -450,9 +450,6 @@ func (p *Pipeline) restoreAll(ctx context.Context, t mover.Task, state io.Reader
 		}
 		if found[i].Inventory == nil { // an agent of 0.6 passes such a task on
 			return ErrOldSupervisor
-		}
-		if err := found[i].addUnixNamesOf06(p.images(tree)); err != nil {
-			return err
 		}
 		if err := found[i].spareUnboundFiles(p.images(tree)); err != nil {
 			return err

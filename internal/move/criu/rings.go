@@ -186,24 +186,6 @@ func (r *ring) readAreas(d descriptor) error {
 	return nil
 }
 
-// HasLongRing reports whether a process, or one below it, has mapped more of an io_uring than there is.
-func HasLongRing(root int) bool {
-	all, _ := tree(root) // whatever looks next meets the same failure
-	for _, pid := range all {
-		maps, _ := readProc(procPath(pid, "maps")) // it may have ended
-		backed := func(at uint64) bool { return accessMemory(pid, (*os.File).ReadAt, make([]byte, 1), int64(at)) == nil }
-		for line := range bytes.Lines(maps) {
-			if !isRingArea(line) {
-				continue
-			}
-			if at, _ := areaIn(line); backed(at.Start) && !backed(at.End-1) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func isRingArea(line []byte) bool { return bytes.HasSuffix(line, []byte(" "+ringName+"\n")) }
 
 // withoutRings takes their areas out of a text of smaps.

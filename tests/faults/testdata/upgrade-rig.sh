@@ -1,6 +1,6 @@
-# Sourced after files-rig.sh by the scripts that upgrade a running cluster. It begins with the binary $OLD, by default $RELEASE_06.
+# Sourced after files-rig.sh by the scripts that upgrade a running cluster. It begins with the binary $OLD, by default $RELEASE_07.
 
-cp "${OLD:-${RELEASE_06:-}}" old || die "it needs RELEASE_06"
+cp "${OLD:-${RELEASE_07:-}}" old || die "it needs RELEASE_07"
 NEW=$PERCH PERCH=$T/old
 
 # restart NODE...: one at a time, with $PERCH.
