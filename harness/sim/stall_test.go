@@ -83,11 +83,11 @@ func TestADrainNamesEachTaskThatPassesItsGreatestStall(t *testing.T) {
 		s.waitsFor(d, driver.UnmovableTask, "it is large; shrink it")
 		s.waitsFor(d, driver.UnmovableTask, "reached the limit of 100ms")
 		freezes := func() state.Freezes { return s.leader().core.Machine.Drain(d.command.Key()).Freezes }
-		s.expect(tasks[quick-1].host() != s.a && freezes().OverLimit == 2 && freezes().Task == surprise, "so far: %+v", freezes())
+		s.expect(tasks[quick-1].host() != s.a && freezes().OverLimit == 3 && freezes().Task == surprise, "so far: %+v", freezes())
 
 		s.leader().crash(true, goodDisk)
 		s.commits(s.ask(s.scheduler, &state.UpdateDrain{ID: d.id, MaxStall: new(time.Second)}, forever))
 		s.drained(d, state.Committed)
-		s.expect(freezes().OverLimit == 2 && freezes().Longest >= 400*ms, "in the end: %+v", freezes())
+		s.expect(freezes().OverLimit == 3 && freezes().Longest >= 400*ms, "in the end: %+v", freezes())
 	})
 }

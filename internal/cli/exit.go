@@ -43,6 +43,7 @@ type errorJSON struct {
 	Reason    client.Reason  `json:"reason,omitempty"`
 	Cause     client.Cause   `json:"cause,omitempty"`
 	RequestID string         `json:"request_id,omitempty"`
+	FrozenUs  int64          `json:"frozen_us,omitempty"`
 	Error     string         `json:"error"`
 }
 
@@ -62,6 +63,9 @@ func (a *app) reportError(cmd *cobra.Command, err error) int {
 		if e.Outcome == client.Unknown && cmd.Flags().Lookup("request-id") != nil {
 			lines = append(lines, "It may yet take effect. To find out, or to resume it, repeat the command with --request-id "+e.RequestID)
 		}
+	}
+	if e, ok := errors.AsType[frozenError](err); ok {
+		report.FrozenUs = e.frozen.Microseconds()
 	}
 	if report.Error == "" {
 		return code

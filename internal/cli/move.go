@@ -46,6 +46,7 @@ func (a *app) moveCommand() *cobra.Command {
 		moved, err := s.Move(ctx, request)
 		if failed, is := errors.AsType[*client.Error](err); is && moved.Frozen > 0 {
 			failed.Detail += fmt.Sprintf(" (the task was frozen for %s)", stallText(moved.Frozen))
+			return frozenError{err, moved.Frozen}
 		}
 		if err != nil {
 			return err
@@ -61,6 +62,14 @@ func (a *app) moveCommand() *cobra.Command {
 			"Moved %v from %s to %s in %v (version %d).", refText(refs[0]), moved.From, moved.To, since(began), moved.Task.Version)
 	})
 }
+
+// A frozenError is that of a move which had frozen its task before it failed.
+type frozenError struct {
+	error
+	frozen time.Duration
+}
+
+func (e frozenError) Unwrap() error { return e.error }
 
 func excludeRacksFlag(cmd *cobra.Command, racks *[]string) {
 	cmd.Flags().StringSliceVar(racks, "exclude-rack", nil, "`racks` that the store must not choose from")

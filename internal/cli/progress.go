@@ -25,8 +25,9 @@ func (r *bitRate) String() string { return fmt.Sprint(uint64(*r)) }
 func (r *bitRate) Set(text string) error {
 	number, isBits := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(text), "/s"), "bit")
 	bits, err := humanize.ParseBytes(number)
-	if err != nil || !isBits && text != "0" {
-		return errors.New("want bits a second, such as 2Gbit or 500Mbit")
+	// The parser drops commas, so a decimal one would multiply the rate.
+	if err != nil || strings.Contains(text, ",") || !isBits && text != "0" {
+		return errors.New("want bits a second, such as 1.5Gbit or 500Mbit")
 	}
 	*r = bitRate(bits)
 	return nil

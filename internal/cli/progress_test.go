@@ -8,7 +8,7 @@ func TestABandwidthNeedsItsUnit(t *testing.T) {
 			t.Errorf("%q gave %d", text, got)
 		}
 	}
-	for _, text := range []string{"", "bit", "500", "2G", "2GB", "2GB/s", "-1Gbit", "fastbit"} {
+	for _, text := range []string{"", "bit", "500", "2G", "2GB", "2GB/s", "-1Gbit", "fastbit", "1,5Gbit"} {
 		if new(bitRate).Set(text) == nil {
 			t.Errorf("%q was taken", text)
 		}

@@ -18,6 +18,8 @@ const (
 	surveyFor = time.Second
 	// A task that is offered again is assessed again, if it was last that long ago.
 	assessmentLife = 5 * time.Second
+	// Under a deadline, a check that has failed is repeated after recheckAfter.
+	recheckAfter = time.Second
 
 	// Under a deadline, a cold move is allowed the task's stop timeout, the time for its host's files at coldRate bytes
 	// a second or its link's lower speed, and coldSlack to start the task and call the host safe.
@@ -37,6 +39,7 @@ type survey struct {
 type assessed struct {
 	wire.Assessment
 	at      time.Time // zero while the source is being asked
+	failed  bool      // the check drew no answer, or failed, so nothing is known
 	hurried bool      // the deadline leaves no more time for a live move
 }
 
@@ -57,8 +60,8 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 	}
 	a.at = time.Time{}
 	r.unanswered++
-	r.Check(r.now, on.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, _ error) {
-		a.Assessment, a.at = reply.Assessment, now
+	r.Check(r.now, on.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, err error) {
+		a.Assessment, a.at, a.failed = reply.Assessment, now, err != nil || reply.Assessment.Failed
 		r.inOrder = r.inOrder || a.Size.Bytes() > schedule.LargeTask
 		if r.unanswered--; !r.ended {
 			a.hurried = r.outOfTime(now, r.source(on.ID), a)
@@ -100,7 +103,7 @@ func (r *drainer) surveying() bool {
 
 // goesCold reports whether a task's next move is cold.
 func (r *drainer) goesCold(t state.DrainTask, a *assessed) bool {
-	needed := a.hurried || a.Pinned() || t.LiveFailed()
+	needed := a.hurried || a.Pinned() || t.LiveFailed(func() bool { return r.hasUntriedHost(t, a.AtTarget(false)) })
 	return needed && a.Cold.Allowed(r.drain.AllowsCold())
 }
 
@@ -178,11 +181,17 @@ func (r *drainer) keepDeadline(now time.Time) {
 		return
 	}
 	for _, s := range r.emptying() {
+		if r.drain.Deadline != 0 {
+			r.cancelArrivals(now, s.host)
+		}
 		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.Hurried) {
 			continue
 		}
 		tasks := r.m.TasksOn(s.host)
 		for _, task := range tasks {
+			if a := r.known(task); a.failed && now.Sub(a.at) >= recheckAfter { // or the task could never go cold
+				r.reassess(task)
+			}
 			if r.assessed[task] == nil { // as when an earlier leader began its move
 				r.assessment(task, s.host)
 			}
@@ -195,6 +204,20 @@ func (r *drainer) keepDeadline(now time.Time) {
 			} else if a.hurried { // the deadline was put off
 				a.hurried = false
 			}
+		}
+	}
+}
+
+// cancelArrivals takes back the moves to a host that is about to end, since their tasks would have to move again in what
+// time is left. It spares a task that flees from a much nearer deadline, which gains time by arriving.
+func (r *drainer) cancelArrivals(now time.Time, h *state.Host) {
+	for _, mv := range h.Moves() {
+		if mv.To != h.ID || mv.SourceGone {
+			continue
+		}
+		fled := r.drains[r.m.Host(mv.From).MovedBy()]
+		if fled == nil || fled.drain.Deadline == 0 || fled.timeLeft(now) > r.timeLeft(now)/2 {
+			r.cancelMove(mv, state.DeadlineNear)
 		}
 	}
 }

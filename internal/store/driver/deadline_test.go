@@ -113,3 +113,47 @@ func TestATargetThatIsBusyWithAnotherArrivalIsNotBarred(t *testing.T) {
 	}
 	r.drain(state.StartDrain{}).finish(2)
 }
+
+func TestADeadlineTakesBackTheMovesToItsHost(t *testing.T) {
+	for name, c := range map[string]struct {
+		sourcesDeadline time.Duration
+		cancelled       bool
+	}{
+		"the source has time":          {0, true},
+		"the source ends as soon":      {50 * time.Second, true},
+		"the source ends much earlier": {20 * time.Second, false},
+	} {
+		r := newRig(t, 3, 1)
+		r.freeze = time.Hour
+		task := r.create(1, "h0")
+		r.drain(state.StartDrain{Deadline: c.sourcesDeadline})
+		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
+		first := r.m.MoveOf(task).To
+		r.drainOf(state.StartDrain{Selection: hosts(r.m.Host(first).Name), Deadline: time.Minute})
+		r.run(time.Second)
+		if cancelled := r.m.MoveOf(task).To != first; cancelled != c.cancelled {
+			t.Errorf("%s: the move was sent elsewhere: %v", name, cancelled)
+		}
+	}
+}
+
+func TestADeadlineHoldsThoughTheFirstCheckFails(t *testing.T) {
+	for name, answers := range map[string]bool{"the source is silent": false, "its mover fails": true} {
+		r := newRig(t, 2, 1)
+		r.freeze = time.Hour
+		task := r.create(1, "h0")
+		r.allowCold()
+		sound, backAt := r.assess, r.now.Add(4*time.Second)
+		r.assess = func(task addr.ID) (wire.Assessment, bool) {
+			if r.now.Before(backAt) {
+				return wire.Assessment{Failed: true, Obstacle: "the mover has gone"}, answers
+			}
+			return sound(task)
+		}
+		r.drain(state.StartDrain{Deadline: 20 * time.Second})
+		r.run(15 * time.Second)
+		if mv := r.m.MoveOf(task); mv == nil || !mv.Cold() {
+			t.Errorf("%s: 5 s before the deadline, the task has no cold move", name)
+		}
+	}
+}

@@ -57,6 +57,8 @@ type rig struct {
 	applied            []appliedEntry
 	// spoil, if set, says why a move fails after its freeze. Zero lets it succeed.
 	spoil func(task addr.ID, to *fakeHost) wire.Cause
+	// assess, if set, answers checks. With false the host stays silent.
+	assess func(task addr.ID) (wire.Assessment, bool)
 	// asked, if set, is given each Census.
 	asked func(to addr.Locator, m wire.Census)
 	// heardGateways is what routers answer to a GatewayQuery.
@@ -147,6 +149,12 @@ func (r *rig) Send(to addr.Locator, m wire.Message) {
 	}
 	if _, ok := m.(*wire.GatewayQuery); ok {
 		r.after(latency, func() { r.Receive(r.now, to, &wire.Gateways{List: r.heardGateways}) })
+	}
+	if check, ok := m.(*wire.Check); ok && r.assess != nil {
+		if a, answers := r.assess(check.Task); answers {
+			reply := &wire.CheckReply{Nonce: check.Nonce, Assessment: a}
+			r.after(latency, func() { r.Receive(r.now, to, reply) })
+		}
 	}
 	orders, ok := m.(*wire.Orders)
 	if !ok {

@@ -80,7 +80,11 @@ func (l *leader) endPromise(task addr.ID) {
 
 // lightest returns the best target that fits, counting what the scheduler knows of each, or nil.
 func (r *drainer) lightest(now time.Time, t state.DrainTask, fits func(*state.Host) bool) *state.Host {
-	to, _ := r.m.TargetAmong(r.drain, t, fits, func(h state.HostID) state.Burden { return r.scheduler.Burden(now, h) })
+	burden := func(h state.HostID) state.Burden { return r.scheduler.Burden(now, h) }
+	to, _ := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool { return !r.outOfReach(t.Task, h) && fits(h) }, burden)
+	if to == nil && len(r.silentTargets[t.Task]) > 0 {
+		to, _ = r.m.TargetAmong(r.drain, t, fits, burden)
+	}
 	return to
 }
 
@@ -128,4 +132,12 @@ func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (
 		lack = fmt.Sprintf("no host that qualifies has room for task %v; on host %q %s", t.Task, first.Name, r.roomOf(first).free.Lack(needAt(first)))
 	}
 	return nil, lack, false
+}
+
+// hasUntriedHost reports whether a host that has not failed a task may have room for it, if only after other moves.
+func (r *drainer) hasUntriedHost(t state.DrainTask, need wire.Resources) bool {
+	return r.m.HasUntriedHost(r.drain, t, func(h *state.Host) bool {
+		room := r.roomOf(h)
+		return !r.outOfReach(t.Task, h) && (room == nil || room.estimated || room.free.Holds(need))
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -16,6 +17,8 @@ const (
 	lastShun  = 5 * time.Minute
 	// Its failures are remembered, and it is named, for failureMemory after the last.
 	failureMemory = 2 * lastShun
+	// A target that has left silentTries moves of one task unanswered comes last for that task.
+	silentTries = 3
 )
 
 // A FailingTarget is a host at which every recent move has failed.
@@ -55,6 +58,19 @@ func (l *leader) judgeTarget(now time.Time, mv state.ClosedMove) {
 		f.Detail, f.last = mv.Detail, now
 		l.shun(now, h, f.shun)
 	}
+}
+
+// noteSilence counts a move whose target did not answer its source. The log does not count that against a task, so a host
+// behind a cut link would stay the only one that has never failed it, and get every try.
+func (r *drainer) noteSilence(mv state.ClosedMove) {
+	if r.silentTargets[mv.Task.ID] == nil {
+		r.silentTargets[mv.Task.ID] = make(map[state.HostID]int)
+	}
+	r.silentTargets[mv.Task.ID][mv.To]++
+}
+
+func (r *drainer) outOfReach(task addr.ID, to *state.Host) bool {
+	return r.silentTargets[task][to.ID] >= silentTries
 }
 
 // shun has a host chosen last for a while.

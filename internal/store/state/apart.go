@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -133,9 +134,9 @@ func (op *SetSpreadGroup) apply(m *Machine, _ request) Outcome {
 type crowd struct {
 	hosts map[HostID]uint32
 	racks map[string]uint32
+	// shunsSuspects ranks a host's failures and silence above the group. Stored entries from before edition 6 do not.
+	shunsSuspects bool
 }
-
-func newCrowd() crowd { return crowd{make(map[HostID]uint32), make(map[string]uint32)} }
 
 func (c crowd) add(h *Host) {
 	c.hosts[h.ID]++
@@ -149,7 +150,7 @@ func (m *Machine) crowdOf(group string, except addr.ID, emptied func(*Host) bool
 	if group == "" {
 		return crowd{}
 	}
-	c := newCrowd()
+	c := crowd{make(map[HostID]uint32), make(map[string]uint32), m.edition >= edition6}
 	for _, task := range m.spreadGroups[group] {
 		if task == except {
 			continue
@@ -169,10 +170,14 @@ func (m *Machine) crowdFor(task addr.ID, host string) crowd {
 	if host != "" {
 		return crowd{}
 	}
-	return m.crowdOf(m.spreadGroupOf[task], task, beingDrained)
+	return m.crowdOf(m.spreadGroupOf[task], task, m.beingEmptied)
 }
 
-func beingDrained(h *Host) bool { return h.MovedBy() != nil }
+// beingEmptied reports whether a host's tasks are about to leave. Those of a paused drain may well stay.
+func (m *Machine) beingEmptied(h *Host) bool {
+	d := h.MovedBy()
+	return d != nil && (!d.Paused || m.edition < edition6)
+}
 
 // keepApart gives a search more and more hosts to choose from, until it finds one. A refusal as overloaded ends it too,
 // since a host that is only busy still has room.
@@ -180,19 +185,30 @@ func (c crowd) keepApart(search func(apart func(*Host) bool) (*Host, Outcome)) (
 	if len(c.hosts) == 0 {
 		return search(anywhere)
 	}
-	var tiers []func(*Host) bool
-	if len(c.racks) > 0 {
-		tiers = append(tiers, func(h *Host) bool { return c.racks[h.Rack] == 0 && c.hosts[h.ID] == 0 && !h.Suspect })
-	}
-	for _, fewerThan := range slices.Compact(slices.Sorted(maps.Values(c.hosts))) {
-		tiers = append(tiers, func(h *Host) bool { return c.hosts[h.ID] < fewerThan })
-	}
-	for _, apart := range tiers {
+	for _, apart := range c.tiers() {
 		if h, refusal := search(apart); h != nil || refusal.Reason == Overloaded {
 			return h, refusal
 		}
 	}
 	return search(anywhere)
+}
+
+// tiers returns the sets of hosts that are better than just any, best first.
+func (c crowd) tiers() []func(*Host) bool {
+	var tiers []func(*Host) bool
+	if len(c.racks) > 0 {
+		tiers = append(tiers, func(h *Host) bool { return c.racks[h.Rack] == 0 && c.hosts[h.ID] == 0 && !h.Suspect })
+	}
+	counts := slices.Compact(slices.Sorted(maps.Values(c.hosts)))
+	if c.shunsSuspects {
+		for _, fewerThan := range append(slices.Clip(counts), math.MaxUint32) {
+			tiers = append(tiers, func(h *Host) bool { return c.hosts[h.ID] < fewerThan && !h.Suspect })
+		}
+	}
+	for _, fewerThan := range counts {
+		tiers = append(tiers, func(h *Host) bool { return c.hosts[h.ID] < fewerThan })
+	}
+	return tiers
 }
 
 func anywhere(*Host) bool { return true }
@@ -207,7 +223,7 @@ func (m *Machine) placeApart(c crowd, name string, w wish) (*Host, Outcome) {
 
 // createApart creates the tasks of a Group one at a time, which has been found to have a place.
 func (m *Machine) createApart(g Group, o *Outcome) {
-	c := m.crowdOf(g.spreadName(), 0, beingDrained)
+	c := m.crowdOf(g.spreadName(), 0, m.beingEmptied)
 	for range g.Count {
 		best, _ := m.placeApart(c, "", wish{kind: g.Kind, rack: g.Rack}) // Only a backlog of orders can make that fail.
 		h := cmp.Or(best, (*m.pool(g.Kind, g.Rack))[0].host)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/wire"
 )
 
 // A Preview is what a drain would have to do if it began now. It shares nothing with the machine.
@@ -59,9 +58,6 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 		return nil, refusal
 	}
 	p, listed := &Preview{AllowCold: d.AllowsCold(), MaxStall: d.StallLimit()}, make(map[addr.ID]bool)
-	if m.edition < edition5 {
-		p.MaxStall = wire.NoMaxStall
-	}
 	for _, h := range m.hosts {
 		if h.active() && !d.has(h) && !d.rulesOut(h) {
 			p.Targets = append(p.Targets, h.preview())
@@ -78,7 +74,7 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 		}
 	}
 	p.Wait, p.crowds, p.crowdedAt = m.BudgetWait(d), make(map[string]crowd), m.crowdedAt()
-	emptied := func(h *Host) bool { return d.has(h) || beingDrained(h) }
+	emptied := func(h *Host) bool { return d.has(h) || m.beingEmptied(h) }
 	for _, t := range p.Tasks {
 		if _, counted := p.crowds[t.SpreadGroup]; !counted && t.SpreadGroup != "" {
 			p.crowds[t.SpreadGroup] = m.crowdOf(t.SpreadGroup, 0, emptied)

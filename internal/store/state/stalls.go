@@ -9,7 +9,8 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// maxStalledTries is how often a drain lets a task reach its greatest stall. The second allows for a moment's bad luck.
+// maxStalledTries is how often a drain lets a task reach its greatest stall if no other host is left.
+// The second allows for a moment's bad luck.
 const maxStalledTries = 2
 
 func checkMaxStall(limit time.Duration) error {
@@ -26,6 +27,25 @@ func (d *Drain) StallLimit() time.Duration {
 		return wire.NoMaxStall
 	}
 	return d.MaxStall
+}
+
+// stallLimitOff returns the least limit that the drains of a host have set, or zero.
+func (m *Machine) stallLimitOff(h *Host) (least time.Duration) {
+	for _, d := range h.drains {
+		counts := m.edition >= edition6 || d == h.MovedBy()
+		if counts && d.MaxStall != 0 && (least == 0 || d.MaxStall < least) {
+			least = d.MaxStall
+		}
+	}
+	return least
+}
+
+// stallLimitOf returns the limit of a drain's own live move off a host. If the drain has set none, that of another holds.
+func (m *Machine) stallLimitOf(d *Drain, from *Host) time.Duration {
+	if m.edition < edition6 {
+		return d.StallLimit()
+	}
+	return cmp.Or(d.MaxStall, m.stallLimitOff(from), d.StallLimit())
 }
 
 // overLimit reports whether a live move has frozen its task for longer than its caller's limit, or else the default.

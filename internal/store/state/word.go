@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -181,6 +182,8 @@ func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
 		e.Cause, e.Detail = HostGone, fmt.Sprintf("host %q is gone, and host %q has no copy that may run", from.Name, to.Name)
 	case mv.TargetGone && byOrder:
 		e.Cause, e.Detail = HostGone, fmt.Sprintf("host %q is gone", to.Name)
+	case byOrder && mv.Cancelled == DeadlineNear && m.edition >= edition6 && slices.ContainsFunc(to.drains, (*Drain).hasDeadline):
+		e.Cause, e.Detail = DeadlineNear, fmt.Sprintf("host %q is being drained under a deadline", to.Name)
 	case byOrder && mv.Cancelled != 0:
 		e.Cause, e.Detail = mv.Cancelled, mv.Cancelled.explain(from, to)+mv.cancelledBy.by()
 	default:

@@ -1,0 +1,165 @@
+package driver
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// allowCold has the first host measure its tasks, and say that each may move cold if a drain asks.
+func (r *rig) allowCold() {
+	r.assess = func(addr.ID) (wire.Assessment, bool) {
+		return wire.Assessment{Cold: wire.ColdIfAsked, StopTimeout: time.Second}, true
+	}
+	r.hearRoomOf(r.hosts[0], wire.Room{Incarnation: r.hosts[0].incarnation, Kind: []byte(kind)})
+}
+
+// spoilAt fails every live move to some hosts, by their numbers.
+func (r *rig) spoilAt(cause wire.Cause, bad ...int) {
+	r.spoil = func(task addr.ID, to *fakeHost) wire.Cause {
+		if mv := r.m.MoveOf(task); mv != nil && !mv.Cold() && slices.Contains(bad, slices.Index(r.hosts, to)) {
+			return cause
+		}
+		return 0
+	}
+}
+
+// tries counts the drain's live and cold moves.
+func (d *watchedDrain) tries() (live, cold int) {
+	for _, e := range d.of(state.MoveStarted) {
+		if e.Cold {
+			cold++
+		} else {
+			live++
+		}
+	}
+	return live, cold
+}
+
+func numbersBelow(end int) (numbers []int) {
+	for n := 1; n < end; n++ {
+		numbers = append(numbers, n)
+	}
+	return numbers
+}
+
+func TestNoTaskGoesColdWhileASoundHostIsUntried(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause   wire.Cause
+		bad     int
+		grouped bool
+	}{
+		"one slow host":                           {wire.CauseStalled, 1, false},
+		"five slow hosts":                         {wire.CauseStalled, 5, false},
+		"five hosts that cannot restore":          {wire.CauseRestoreFailed, 5, false},
+		"twenty hosts that lack the image":        {wire.CausePrepareFailed, 20, false},
+		"the group's free host cannot restore":    {wire.CauseRestoreFailed, 1, true},
+		"the group's free hosts lack the image":   {wire.CausePrepareFailed, 4, true},
+		"the group's free host is behind a break": {wire.CauseTargetSilent, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, c.bad+2, 1)
+			task, sound := r.create(1, "h0"), r.m.HostAt(r.hosts[c.bad+1].locator)
+			other := r.create(10, sound.Name)
+			for _, h := range r.hosts[1 : c.bad+1] {
+				r.create(1, r.m.HostAt(h.locator).Name)
+			}
+			if c.grouped {
+				r.do(&state.SetSpreadGroup{Tasks: []state.Ref{{ID: task}, {ID: other}}, Name: "db"})
+			}
+			r.allowCold()
+			r.spoilAt(c.cause, numbersBelow(c.bad+1)...)
+			d := r.drain(state.StartDrain{AllowCold: true, MaxStall: time.Second})
+			d.finish(1)
+			if live, cold := d.tries(); live != c.bad+1 || cold != 0 {
+				t.Errorf("the task had %d live tries and %d cold ones, with %d bad hosts and a sound one", live, cold, c.bad)
+			}
+		})
+	}
+}
+
+func TestATaskThatNoHostTakesLiveGoesColdInTheEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause         wire.Cause
+		targets, live int
+	}{
+		"it stalls at its only target":      {wire.CauseStalled, 1, 2},
+		"it stalls everywhere":              {wire.CauseStalled, 50, 8},
+		"its only target cannot restore it": {wire.CauseRestoreFailed, 1, 3},
+		"five targets refuse it":            {wire.CausePrepareFailed, 5, 5},
+		"a whole fleet refuses it":          {wire.CausePrepareFailed, 50, 32},
+		"its source cannot checkpoint it":   {wire.CauseCheckpointFailed, 50, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, c.targets+1, 1)
+			r.create(1, "h0")
+			r.allowCold()
+			r.spoilAt(c.cause, numbersBelow(c.targets+1)...)
+			d := r.drain(state.StartDrain{AllowCold: true, MaxStall: time.Second})
+			d.finish(1)
+			if live, cold := d.tries(); live != c.live || cold != 1 {
+				t.Errorf("the task had %d live tries and %d cold ones, want %d and 1", live, cold, c.live)
+			}
+		})
+	}
+}
+
+func TestAHostBehindACutLinkDoesNotGetEveryTry(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.create(1, "h0")
+	failedOnce := false
+	r.spoil = func(_ addr.ID, to *fakeHost) wire.Cause {
+		if to == r.hosts[2] {
+			return wire.CauseTargetSilent
+		}
+		if failedOnce {
+			return 0
+		}
+		failedOnce = true
+		return wire.CauseRestoreFailed
+	}
+	r.drain(state.StartDrain{}).finish(1)
+}
+
+func TestANewTaskOfAGroupAvoidsASuspectHost(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Host: "h0", SpreadGroup: "db"}, {Kind: kind, Count: 1, Host: "h1", SpreadGroup: "db"}}})
+	r.hosts[2].down = true
+	r.await(r.move(r.create(1, "h0"), "h2"), state.Aborted)
+	r.until(time.Second, func() bool { return r.m.HostNamed("h2").Suspect })
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, SpreadGroup: "db"}}})
+	if r.m.HostNamed("h2").Tasks() != 0 {
+		t.Error("the task was put on the host that had just been silent")
+	}
+}
+
+func TestATaskOfAPausedDrainCountsForItsGroup(t *testing.T) {
+	r := newRig(t, 4, 2)
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Host: "h0", SpreadGroup: "db"}}})
+	r.create(5, "h2")
+	r.create(5, "h3")
+	r.drainOf(state.StartDrain{Selection: hosts("h0"), Paused: true})
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, SpreadGroup: "db"}}})
+	if r.m.HostNamed("h1").Tasks() != 0 {
+		t.Error("the group's two tasks share a rack, though another is free")
+	}
+}
+
+func TestADrainThatOnlyWaitsLimitsOthersStalls(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = time.Hour
+	asked := r.create(2, "h0")
+	r.drain(state.StartDrain{Mode: state.MoveNone, MaxStall: 200 * ms})
+	r.move(asked, "h1")
+	r.until(time.Second, func() bool { return r.m.MoveOf(asked) != nil })
+	r.drain(state.StartDrain{AllowCold: true})
+	evicted := asked + 1
+	r.until(time.Second, func() bool { return r.m.MoveOf(evicted) != nil })
+	if first, second := r.m.MoveOf(asked).MaxStall, r.m.MoveOf(evicted).MaxStall; first != 200*ms || second != 200*ms {
+		t.Errorf("a caller's move has the limit %v, and another drain's %v", first, second)
+	}
+}
