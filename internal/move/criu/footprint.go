@@ -25,7 +25,7 @@ func sendFootprint(f precopy.Footprint, tree Tree, out *sender) error {
 func compareFootprint(images Images, restored []precopy.Process) error {
 	var source precopy.Footprint
 	err := images.readJSON(footprintName, &source)
-	if gone(err) { // A source of 0.6 sends none.
+	if gone(err) { // A source of 0.7 sends none for a standby.
 		return nil
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/part/sqlite"
 	"perch.example/perch/internal/move/standby"
 	"perch.example/perch/mover"
@@ -44,6 +45,7 @@ type standbyDeparture struct {
 	workload standbySource
 	options  standby.SourceOptions
 	source   *standby.SourceTree
+	sizer    *precopy.Sizer
 	// segments are those that its surroundings last had.
 	segments []int
 	// out is where the source writes, which is another stream in each part of the move.
@@ -61,7 +63,7 @@ func planDeparture(host standbyHost, tree Tree, company *standby.Company) (*stan
 	if err != nil {
 		return nil, err
 	}
-	d := &standbyDeparture{workload: workload}
+	d := &standbyDeparture{workload: workload, sizer: precopy.NewSizer(tree.memoryLimit)}
 	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold}
 	_, d.options.Contained = host.(*Container)
 	d.options.Alone = !d.options.Contained
@@ -133,6 +135,9 @@ func (d *standbyDeparture) sendSurroundings(tree Tree, out *sender) error {
 // copier returns what keeps the standby equal in rounds.
 func (d *standbyDeparture) copier(tree Tree) copier {
 	return copier{stream: standbyStream(tree), throttle: d.source.Throttle, round: func(ctx context.Context, to io.Writer, found func(uint64)) (bool, error) {
+		if err := d.sizer.BeforeRound(func() ([]precopy.Process, error) { return parentsFirst(tree) }); err != nil {
+			return false, err
+		}
 		d.out.Writer = to
 		bytes, err := d.source.Round()
 		found(bytes)
@@ -157,10 +162,14 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	if err := p.hideRobustLists(out); err != nil {
 		return err
 	}
+	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).measure(*tree) }); err != nil {
+		return err
+	}
 	var own, shared errgroup.Group
 	for i, d := range p.departures {
 		tree := p.trees[i]
 		own.Go(stamped("source: last round sent", func() error { return d.sendLastRound(tree, out) }))
+		shared.Go(func() error { return sendFootprint(d.sizer.Footprint(), tree, out) })
 		own.Go(stamped("source: surroundings sent", func() error { return d.sendSurroundings(tree, out) }))
 		own.Go(stamped("source: alone", func() error {
 			if err := d.workload.hold(); err != nil {
@@ -248,6 +257,15 @@ func (d *standbyDeparture) stop(tree *Tree) error {
 		d.source.Thaw()
 		doze(time.Duration(try) * pause)
 	}
+}
+
+// measure follows stop.
+func (d *standbyDeparture) measure(tree Tree) error {
+	processes, err := parentsFirst(tree)
+	if err != nil {
+		return err
+	}
+	return d.sizer.BeforeLastRound(processes)
 }
 
 func (d *standbyDeparture) sendLastRound(tree Tree, out *sender) error {

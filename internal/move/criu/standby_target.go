@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/standby"
 	"perch.example/perch/mover"
 )
@@ -39,6 +40,8 @@ type standbyArrival struct {
 	standby *standby.StandbyTree
 	failure error
 	pid     int
+	// processes are those of the finished tree.
+	processes []precopy.Process
 	// subscribes says that the finished tree hears of changes to its network.
 	subscribes bool
 	// pending counts the streams of the freeze that must be applied before the standby's last areas.
@@ -144,6 +147,9 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 	}
 	for i, a := range p.arrivals {
 		p.trees[i].Root = a.pid
+		if err := compareFootprint(p.images(p.trees[i]), a.processes); err != nil {
+			return mover.Fallback(err)
+		}
 	}
 	defer stamp.At("target: completed")
 	if err := p.applyRules(t); err != nil {
@@ -213,6 +219,9 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 	}
 	stamp.At("target: held")
 	finished := a.standby
+	for id, pid := range finished.PIDs() {
+		a.processes = append(a.processes, precopy.Process{PID: pid, OwnID: id})
+	}
 	a.standby, a.subscribes = nil, finished.Subscribes()
 	return finished.Release()
 }

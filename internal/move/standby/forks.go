@@ -43,7 +43,7 @@ func (f *targetFiles) clone() targetFiles {
 
 // checkStaysShared refuses a tree whose standbys would take much more memory than it does. A fork has only one forker, so it
 // cannot share some pages with its parent and others with a sibling. CRIU can. The newborn are compared with their parents, and
-// with their eldest and their next siblings.
+// with their eldest and their next siblings. Those may be the children of other threads, from which they could not be forked.
 func (tree *SourceTree) checkStaysShared(born []*Source) error {
 	if tree.frozen || tree.isTrial { // One that is new in the freeze has only just been forked.
 		return nil
@@ -68,7 +68,7 @@ func (tree *SourceTree) checkStaysShared(born []*Source) error {
 func (tree *SourceTree) nearestElders(s *Source) []*precopy.Writes {
 	all := []*precopy.Writes{s.parent.writes}
 	for _, other := range tree.all[:slices.Index(tree.all, s)] {
-		if other.isSiblingOf(s.relative) && runOneImage(other.relative, s.relative) {
+		if other.parent == s.parent && runOneImage(other.relative, s.relative) {
 			all = append(all[:min(len(all), 2)], other.writes)
 		}
 	}

@@ -45,6 +45,14 @@ func TestPagesThatAreDroppedAfterTheRoundsAreDroppedInTheStandby(t *testing.T) {
 	}
 }
 
+func TestDroppedPagesOfAFileShowTheFileAgain(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "contained"), "dropped-copies")
+	k.expectKept()
+	k.beforeFreeze = k.expectKept
+	k.moveContainer(c)
+	k.expectKept()
+}
+
 func TestAWriteThatCouldGoUnseenIsRefused(t *testing.T) {
 	k, _ := startContainer(t, 0, compile(t, "contained"), "own-memory")
 	k.expectKept()

@@ -3,7 +3,6 @@
 package standby
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -117,10 +116,13 @@ type objectChanges struct {
 }
 
 func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
-	views := map[sharedObject][]string{}
+	views := map[sharedObject]*objectViews{}
 	for _, s := range tree.all {
 		for _, v := range s.views {
-			views[v.object] = append(views[v.object], v.link)
+			if views[v.object] == nil {
+				views[v.object] = &objectViews{engine: tree.engine, object: v.object}
+			}
+			views[v.object].add(s.pid, v.link)
 		}
 	}
 	for o, pages := range tree.shared {
@@ -130,8 +132,8 @@ func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
 		}
 	}
 	var all []objectChanges
-	for o, links := range views {
-		c, err := tree.scanObject(o, links)
+	for _, v := range views {
+		c, err := tree.scanObject(v)
 		if err != nil {
 			return err
 		}
@@ -143,7 +145,9 @@ func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
 	tree.sharedBytes = 0
 	for _, c := range all {
 		err := eachChunk(fromBytes[precopy.Span](c.Send), func(spans []precopy.Span, room []byte) error {
-			tree.shared[c.Object].Read(spans, room)
+			if !tree.shared[c.Object].Read(spans, room) && tree.frozen {
+				return refuse("some of it cannot be read")
+			}
 			tree.sharedBytes += uint64(len(room))
 			_, err := tree.root.stream.Write(room)
 			return err
@@ -155,47 +159,33 @@ func (k *sharedMemoryKind) sendAll(tree *SourceTree) error {
 	return nil
 }
 
-func (tree *SourceTree) scanObject(o sharedObject, links []string) (c objectChanges, err error) {
+func (tree *SourceTree) scanObject(views *objectViews) (c objectChanges, err error) {
+	o := views.object
 	c.Object = o
 	if o.Segment.Exists {
-		if c.State, err = tree.readSegment(o, len(links)); err != nil {
+		if c.State, err = tree.readSegment(o, len(views.links)); err != nil {
 			return c, err
 		}
 	}
-	for i := 0; tree.shared[o] == nil && !tree.isTrial && i < len(links); i++ {
-		if err := tree.followObject(o, links[i]); err != nil {
-			return c, refuseUntracked(err)
-		}
+	if tree.isTrial {
+		return c, nil
 	}
 	if tree.shared[o] == nil {
+		pages, err := precopy.FollowShared(o.Size)
+		if err != nil {
+			return c, refuseUntracked(err)
+		}
+		tree.shared[o] = pages
+	}
+	changes, err := tree.shared[o].Scan(views.open)
+	if errors.Is(err, precopy.ErrUnmapped) {
 		if tree.frozen {
 			return c, refuse("some of it cannot be opened")
 		}
-		return c, nil
+		return c, nil // The next round finds where it has gone.
 	}
-	changes, err := tree.shared[o].Scan()
 	c.Drop, c.Fresh, c.Send = bytesOfAll(changes.Drop), bytesOfAll(changes.Fresh), bytesOfAll(changes.Send)
 	return c, err
-}
-
-// followObject does nothing if a link no longer leads to it.
-func (tree *SourceTree) followObject(o sharedObject, link string) error {
-	file, err := os.OpenFile(link, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
-	if hasVanished(err) || errors.Is(err, unix.EACCES) { // The last is for a process that is ending.
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Dev != cmp.Or(o.Memfd.Device, tree.engine.sharedDevice) || status.Ino != o.Number || uint64(status.Size) != o.Size {
-		return errors.Join(err, file.Close())
-	}
-	pages, err := precopy.FollowShared(file, o.Size)
-	if err == nil {
-		tree.shared[o] = pages
-	}
-	return err
 }
 
 // targetObjects are the copies that the mover has made. Standbys ask for them at once.

@@ -387,10 +387,13 @@ func (settings *threadSettings) apply(s *stub, from *threadSettings) {
 }
 
 // forgetRobustLists empties those of a standby that is to be killed. The kernel would mark each mutex in them as abandoned,
-// even in a shared file, though the source still holds it.
+// even in a shared file, though the source still holds it. No round would undo that in shared memory, which
+// outlives a child's standby.
 func forgetRobustLists(t *Standby) {
 	for _, th := range t.threads {
-		if head := th.Settings.RobustList; head != 0 && t.frozen {
+		head := th.Settings.RobustList
+		// A head in shared memory belongs to other standbys too. See fileKind.
+		if a := t.areaAt(head); head != 0 && (t.frozen || a != nil && !a.isShared()) {
 			empty := [3]uint64{head}
 			_ = writePages(t, bytesOf(&empty), head) // If it has no such memory, it has no list.
 		}

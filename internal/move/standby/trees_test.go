@@ -75,6 +75,7 @@ func TestATreeThatNoStandbysCanEqualIsRefused(t *testing.T) {
 		"own-host-name":    "only in the copy does process 2 share a namespace",
 		"own-ids":          "PID namespace of its own",
 		"divided-memory":   "that their standbys cannot",
+		"threads-memory":   "that their standbys cannot",
 		"patched-file":     "that their standbys cannot",
 		"passing-obstacle": "userfaultfd",
 	} {
@@ -126,6 +127,25 @@ func TestForkedMemoryStaysShared(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAbortLeavesSharedHugePagesShared(t *testing.T) {
+	k, _ := startContainer(t, 0, compileTrees(t), "shared-huge-pages")
+	k.expectKept()
+	before := k.anonymousMemory()
+	k.afterFirstRound, k.abort = k.expectKept, true
+	k.mustMove()
+	if after := k.anonymousMemory(); after > before+before/4 {
+		t.Errorf("it had %d KiB, and now has %d", before, after)
+	}
+}
+
+func TestAStandbyThatIsMadeAfreshAbandonsNoMutex(t *testing.T) {
+	k, c := startContainer(t, 0, compileTrees(t), "orphans-mutex")
+	k.expectKept()
+	k.beforeFreeze = k.expectKept
+	k.moveContainer(c)
+	k.expectKept()
 }
 
 // BenchmarkTreeFreeze is BenchmarkFreeze for a process with idle forks.

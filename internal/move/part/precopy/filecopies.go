@@ -32,9 +32,13 @@ func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) 
 	if frozen {
 		without, flags = isZero|isFile, 0
 	}
+	var swapped set
 	for _, a := range c.areas {
 		err := t.pagemap.scanWithout(without, a.Span, flags, func(r region) {
 			data.add(r.Span)
+			if r.categories&isSwapped != 0 {
+				swapped.add(r.Span)
+			}
 			if r.categories&(isRegistered|isWritten) == isRegistered && (!frozen || !a.FileChanged) {
 				clean.add(r.Span)
 			}
@@ -43,7 +47,8 @@ func (c *fileCopies) scan(t *tracker, frozen bool) (data, clean set, err error) 
 			return nil, nil, err
 		}
 	}
-	return data, clean, nil
+	dropped := t.pagemap.markers(swapped)
+	return data.minus(dropped), clean.minus(dropped), nil
 }
 
 // unchanged returns those of the protected pages that have not changed since the last scan.

@@ -18,12 +18,14 @@ func negligible(size, limit uint64) uint64 {
 	return min(max(size/negligibleShare, 4*mebibyte), allowance(size, limit))
 }
 
+// allowedShare is the part of its size, and of its limit, by which a tree may grow.
+const allowedShare = 16
+
 // allowance returns the growth beyond which such a tree is not moved.
 func allowance(size, limit uint64) uint64 {
-	const share = 16
-	allowed := max(size/share, 64*mebibyte)
+	allowed := max(size/allowedShare, 64*mebibyte)
 	if limit > 0 {
-		allowed = min(allowed, limit/share)
+		allowed = min(allowed, limit/allowedShare)
 	}
 	if size < limit { // A larger tree is partly in swap, and its growth goes there too.
 		allowed = min(allowed, (limit-size)/2)
@@ -39,17 +41,6 @@ type Footprint struct {
 	Saved uint64
 	// Allowance is how much larger the copy may be.
 	Allowance uint64
-}
-
-// Footprint measures the tree, after Freeze. It may run beside the dump and SendRest.
-func (s *Source) Footprint() Footprint {
-	var f Footprint
-	f.Resident, _ = resident(s.frozenSizes)
-	if s.forks.mostSaved(s.frozenSizes) > s.allowance(s.frozenSizes) {
-		f.Saved = min(savedBySharing(s.frozenSizes), f.Resident)
-	}
-	f.Allowance = allowance(f.Resident-f.Saved, s.Limit) + measuringError(len(s.frozenSizes))
-	return f
 }
 
 // SharesMuch reports, after Freeze, whether the processes may share enough pages for that to be worth keeping.

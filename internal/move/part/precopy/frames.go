@@ -10,6 +10,9 @@ import (
 // A frameID names the memory behind a page. It is zero if the page is not anonymous memory, or if that is not known.
 type frameID uint64
 
+// inSwap marks one that names a slot of swap, or anything else that the kernel keeps in a page table in that form.
+const inSwap = 1 << 62
+
 // A window is the addresses whose frames are compared at once. It lies within one huge page.
 type window struct {
 	Span
@@ -44,7 +47,7 @@ func windowsOf(sets []set) (all []window) {
 // frames returns the frame of each page in a span, and how many of those the kernel does not know to be the process's alone.
 // All are unknown in a process that has ended, and to a caller that lacks CAP_SYS_ADMIN. Such pages count as unshared.
 func (m pagemap) frames(s Span) (frames []frameID, sharable int) {
-	const number, exclusive, ofFile, swapped = 1<<55 - 1, 1 << 56, 1 << 61, 1 << 62
+	const number, exclusive, ofFile = 1<<55 - 1, 1 << 56, 1 << 61
 	frames = make([]frameID, s.Size()/page)
 	if _, err := m.ReadAt(bytesOf(frames), int64(s.Start/page*8)); err != nil {
 		clear(frames)
@@ -54,7 +57,7 @@ func (m pagemap) frames(s Span) (frames []frameID, sharable int) {
 			frames[i] = 0
 			continue
 		}
-		frames[i] = entry & (number | swapped)
+		frames[i] = entry & (number | inSwap)
 		if entry&exclusive == 0 {
 			sharable++
 		}
@@ -77,4 +80,21 @@ func commonest(frames []frameID, preferred frameID) (best frameID, most int) {
 		frames = frames[count:]
 	}
 	return best, most
+}
+
+// markers returns those of some pages that have no contents, but only a note that they were protected when they were dropped.
+// The kernel leaves such notes in files' areas, and shows them as swapped pages.
+func (m pagemap) markers(pages set) (markers set) {
+	const typeBits, markerType, protectionMarker = 5, 31, 1
+	for _, s := range pages {
+		for part := range s.cut(huge) {
+			frames, _ := m.frames(part)
+			for i, frame := range frames {
+				if at := part.Start + uint64(i)*page; frame == inSwap|protectionMarker<<typeBits|markerType {
+					markers.add(Span{at, at + page})
+				}
+			}
+		}
+	}
+	return markers
 }

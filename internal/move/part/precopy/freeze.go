@@ -19,7 +19,9 @@ type frozen struct {
 
 // Freeze settles which areas are staged, once no process can run. It returns what CRIU must read as those processes' smaps.
 func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err error) {
-	s.frozenSizes = measure(processes)
+	if err := s.BeforeLastRound(processes); err != nil {
+		return nil, err
+	}
 	if len(s.trackers) > 0 && s.wouldSwell(s.frozenSizes) {
 		s.giveUp(s.errForked())
 	}

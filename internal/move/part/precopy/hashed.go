@@ -60,9 +60,13 @@ func (h *hashed) compare(data set) change {
 
 func (h *hashed) read(s Span, b []byte) bool {
 	whole := h.look(s, func(now []byte) { copy(b, now) })
+	h.noteSent(s, b)
+	return whole
+}
+
+func (h *hashed) noteSent(s Span, b []byte) {
 	for sent := range slices.Chunk(b, page) {
 		*h.hashAt(s.Start) = hashOf(sent)
 		s.Start += page
 	}
-	return whole
 }

@@ -93,7 +93,7 @@ func (m pagemap) copied(s Span) (pages set, err error) {
 
 func (m pagemap) scanWithout(empty uint64, s Span, flags uint64, visit func(region)) error {
 	return m.each(scanRequest{
-		flags: flags, Span: s, inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isHuge | guards(),
+		flags: flags, Span: s, inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isSwapped | isHuge | guards(),
 	}, visit)
 }
 

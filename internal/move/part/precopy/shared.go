@@ -104,8 +104,6 @@ func (o *object) isShownBy(views []view) bool {
 	return len(views) > 0 && views[0].number == o.number && views[0].fileSize == o.runs[0].Size()
 }
 
-var errUnmapped = errors.New("shared memory that was being copied ahead is no longer mapped where it was")
-
 // open goes through the first view that is still there.
 func (o *object) open() (*os.File, error) {
 	for _, v := range o.views {
@@ -123,7 +121,7 @@ func (o *object) open() (*os.File, error) {
 		}
 		_ = unix.Close(fd)
 	}
-	return nil, errUnmapped
+	return nil, ErrUnmapped
 }
 
 // sealed reports whether it may have a seal that matters without a descriptor. The target's object has none.

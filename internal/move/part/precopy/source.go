@@ -33,7 +33,7 @@ type Options struct {
 // A Source copies the memory of one tree of processes.
 type Source struct {
 	Options
-	forks   forks
+	Sizer
 	planned bool // the first scan has chosen how shared pages travel
 
 	kernel   *kernel // nil until a process is large enough
@@ -49,14 +49,13 @@ type Source struct {
 	writers  atomic.Pointer[[]int] // the tracked processes
 	unshared []Span                // of the arena, and yet to be made objects
 
-	frozen      map[Process]*frozen
-	frozenSizes []sized
+	frozen map[Process]*frozen
 }
 
 // NewSource returns one that has yet to look at its tree.
 func NewSource(o Options) *Source {
 	return &Source{
-		Options: o, forks: forks{limit: o.Limit}, free: Arena, annex: annex,
+		Options: o, Sizer: *NewSizer(o.Limit), free: Arena, annex: annex,
 		trackers: map[int]*tracker{}, failures: map[int]failure{}, objects: map[uint64]*object{},
 	}
 }
@@ -78,7 +77,7 @@ type Round struct {
 // Scan begins a round, which must be sent before the next. Parents come before their children in processes.
 func (s *Source) Scan(processes []Process) (r Round, err error) {
 	r.source, r.processes = s, processes
-	sizes := measure(processes)
+	sizes, _ := s.measureWithoutLazy(processes)
 	s.forks.noteNew(sizes)
 	needsPools, err := s.plan(sizes)
 	if err != nil {
@@ -127,8 +126,6 @@ func (s *Source) plan(all []sized) (needsPools bool, err error) {
 	return f.dumped > s.forks.negligible(all), nil
 }
 
-func (s *Source) allowance(all []sized) uint64 { return allowance(s.forks.footprint(all), s.Limit) }
-
 // pools reports whether shared pages are to be looked for, and sent once.
 func (s *Source) pools(all []sized) bool { return s.NoPools == nil && s.forks.saveMuch(all) }
 
@@ -174,7 +171,7 @@ func (s *Source) findObjects(processes []Process, adopt bool) (map[uint64][]view
 func (s *Source) scanObjects(frozen bool) (changes []change, err error) {
 	for _, o := range s.objects {
 		c, err := o.scan()
-		if errors.Is(err, errUnmapped) && !frozen { // The next round finds where it has gone.
+		if errors.Is(err, ErrUnmapped) && !frozen { // The next round finds where it has gone.
 			continue
 		}
 		if err != nil {

@@ -295,19 +295,25 @@ func (t *tracker) release() {
 		}
 	}
 	_ = t.faults.Close()
-	if t.pooled { // To collapse a shared page would copy it.
-		t.wasHuge = nil
-	}
 	for _, s := range t.wasHuge { // a write to a protected one has split it
-		var data set
-		_ = t.pagemap.scan(s, 0, func(r region) { data.add(r.Span) })
-		for _, full := range data {
-			for part := range full.inner(huge).cut(scanPiece) {
-				collapse(t.process, part)
+		t.makeHugeAgain(s)
+	}
+	t.close()
+}
+
+// makeHugeAgain collapses those blocks of a span for which that takes no more memory. Each must be full, and the kernel would copy
+// a page that the process shares, and keep one that it has lazily freed.
+func (t *tracker) makeHugeAgain(s Span) {
+	var small set
+	_ = t.pagemap.scanWithout(isZero|isHuge|isSwapped, s, 0, func(r region) { small.add(r.Span) }) // It may have gone.
+	for _, full := range small {
+		for block := range full.inner(huge).cut(huge) {
+			frames, sharable := t.pagemap.frames(block)
+			if sharable == 0 && !slices.Contains(frames, 0) && t.pagemap.onceFreed(block) == nil {
+				collapse(t.process, block)
 			}
 		}
 	}
-	t.close()
 }
 
 func (t *tracker) close() {

@@ -265,6 +265,17 @@ static void dropped_pages(void) {
 	}
 }
 
+// Its own versions of a file's pages are dropped at the second question, so the mapping shows later writes to the file.
+static void dropped_copies(void) {
+	enum { size = 16 * page };
+	int file = new_file("/mnt/table", size);
+	char *view = memset(mmap(0, size, RW, MAP_PRIVATE, file, 0), 'c', size);
+	FOR_EACH_QUESTION {
+		if (count == 2) CHECK(!madvise(view, size, MADV_DONTNEED));
+		if (count == 3) CHECK(pwrite(file, "n", 1, page) == 1 && view[page] == 'n');
+	}
+}
+
 static void own_memory(void) {
 	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/mem", O_RDWR) < 0) unsupported();
 }
@@ -627,6 +638,7 @@ int main(int argc, char **argv) {
 	KIND(mapped_locks);
 	KIND(late_locks);
 	KIND(dropped_pages);
+	KIND(dropped_copies);
 	KIND(own_memory);
 	KIND(locked_memory);
 	KIND(all_locked);

@@ -351,6 +351,52 @@ static void divided_memory(void) {
 	memset(area + forked_size, 'c', forked_size), stay_in_place();
 }
 
+static void *fork_and_rest(void *unused) {
+	if (!member()) stay_in_place();
+	CHECK(write(answers_out, "", 1) == 1);
+	for (;;) pause();
+}
+
+// Only the children of different threads still share it, and none can be forked from another.
+static void threads_memory(void) {
+	char *area = map(forked_size, MAP_PRIVATE, 'a');
+	for (int i = 0; i < 3; i++) CHECK(!pthread_create(&(pthread_t){0}, 0, fork_and_rest, 0) && read(answers_in, &(char){0}, 1) == 1);
+	munmap(area, forked_size), stay_in_place();
+}
+
+// At the second question, each child writes one byte in each huge page that it shares.
+static void shared_huge_pages(void) {
+	enum { huge = 2 * mebibyte };
+	char *area = (char *)(((long)mmap(0, forked_size + huge, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + huge - 1) & -huge);
+	madvise(area, forked_size, MADV_HUGEPAGE), memset(area, 'a', forked_size);
+	for (int i = 0; i < 2; i++)
+		if (!member()) FOR_EACH_QUESTION for (int at = 0; count == 2 && at < forked_size; at += huge) area[at]++;
+	stay_in_place();
+}
+
+static void *hold_mutex(void *mutex) {
+	CHECK(!pthread_mutex_lock(mutex) && write(answers_out, "", 1) == 1);
+	for (;;) pause();
+}
+
+// A grandchild's second thread holds a mutex. Its parent ends at the second question, so its standby is made afresh.
+static void orphans_mutex(void) {
+	pthread_mutex_t *mutex = (void *)map(page, MAP_SHARED, 0);
+	pthread_mutexattr_t kind;
+	CHECK(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST));
+	CHECK(!pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) && !pthread_mutex_init(mutex, &kind));
+	int parent = fork();
+	if (!parent) {
+		if (!fork()) CHECK(!pthread_create(&(pthread_t){0}, 0, hold_mutex, mutex));
+		for (;;) pause();
+	}
+	CHECK(read(answers_in, &(char){0}, 1) == 1);
+	FOR_EACH_QUESTION {
+		if (count == 2) kill(parent, SIGKILL), wait_for(parent);
+		CHECK(pthread_mutex_trylock(mutex) == EBUSY);
+	}
+}
+
 // The file's descriptor is still open, so each standby maps it again in the freeze.
 static void patched_file(void) {
 	int file = open("patched", O_RDWR | O_CREAT, 0600);
@@ -458,6 +504,9 @@ int main(int argc, char **argv) {
 	KIND(forked_memory);
 	KIND(siblings_memory);
 	KIND(divided_memory);
+	KIND(threads_memory);
+	KIND(shared_huge_pages);
+	KIND(orphans_mutex);
 	KIND(patched_file);
 	KIND(signalled_channel);
 	KIND(entrypoint);

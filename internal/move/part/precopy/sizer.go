@@ -1,0 +1,92 @@
+package precopy
+
+import (
+	"fmt"
+
+	"perch.example/perch/internal/linux/headroom"
+)
+
+// A Sizer keeps a move from making a tree of processes larger, under either engine. It has the kernel take the tree's lazily
+// freed pages before they are copied, and it measures the frozen tree for [Footprint.Compare].
+type Sizer struct {
+	forks forks
+	// size is the tree's, as last measured.
+	size uint64
+	// mostLazy returns an upper bound of its lazily freed bytes, without a walk of its pages. It is nil until the first round.
+	mostLazy    func() uint64
+	frozenSizes []sized
+}
+
+// NewSizer takes the bytes of memory that the tree may have, or zero if there is no limit.
+func NewSizer(limit uint64) *Sizer { return &Sizer{forks: forks{limit: limit}} }
+
+// BeforeRound comes before each scan of the running tree. It seldom calls list, which returns the processes with parents first.
+func (s *Sizer) BeforeRound(list func() ([]Process, error)) error {
+	if s.mostLazy != nil && !s.mayHaveMuchLazy() {
+		return nil
+	}
+	processes, err := list()
+	if err != nil {
+		return err
+	}
+	sizes, _ := s.measureWithoutLazy(processes)
+	s.forks.noteNew(sizes)
+	return nil
+}
+
+// BeforeLastRound is BeforeRound for a tree that cannot run. It fails if lazily freed pages are left that would take much of
+// the copy's limit.
+func (s *Sizer) BeforeLastRound(processes []Process) error {
+	var left uint64
+	s.frozenSizes, left = s.measureWithoutLazy(processes)
+	if limit := s.forks.limit; limit > 0 && left > limit/allowedShare {
+		const text = "its processes share %d MiB that were freed with MADV_FREE before a fork, which the copy would keep for good, and could be killed for at its limit"
+		return fmt.Errorf(text, left/mebibyte)
+	}
+	return nil
+}
+
+func (s *Sizer) mayHaveMuchLazy() bool { return s.mostLazy() > negligible(s.size, s.forks.limit) }
+
+// measureWithoutLazy first has the lazily freed pages reclaimed, unless they are few. left is the most that one process then has.
+func (s *Sizer) measureWithoutLazy(processes []Process) (all []sized, left uint64) {
+	all = measure(processes)
+	if len(all) == 0 {
+		return nil, 0
+	}
+	if s.mostLazy == nil {
+		s.mostLazy = headroom.LazyFreeBound(all[0].PID)
+	}
+	s.size, _ = resident(all)
+	if !s.mayHaveMuchLazy() {
+		return all, 0
+	}
+	lazy := lazilyFreed(all)
+	if total, _ := resident(lazy); total <= negligible(s.size, s.forks.limit) {
+		return all, 0
+	}
+	for _, p := range lazy {
+		if p.bytes > 0 {
+			reclaimLazilyFreed(p.PID)
+		}
+	}
+	for _, p := range lazilyFreed(all) {
+		left = max(left, p.bytes)
+	}
+	return measure(processes), left
+}
+
+// Footprint follows BeforeLastRound. It may run beside the last round.
+func (s *Sizer) Footprint() Footprint {
+	var f Footprint
+	f.Resident, _ = resident(s.frozenSizes)
+	if s.forks.mostSaved(s.frozenSizes) > s.allowance(s.frozenSizes) {
+		f.Saved = min(savedBySharing(s.frozenSizes), f.Resident)
+	}
+	f.Allowance = allowance(f.Resident-f.Saved, s.forks.limit) + measuringError(len(s.frozenSizes))
+	return f
+}
+
+func (s *Sizer) allowance(all []sized) uint64 {
+	return allowance(s.forks.footprint(all), s.forks.limit)
+}
