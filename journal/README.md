@@ -18,6 +18,7 @@ mention were all models.
 | [benchmark-of-containers](benchmark-of-containers.md) | How a move's CPU and the floor are measured, and how containers run on workers |
 | [separate-machines](separate-machines.md) | Drains of containers on nine machines: 0.6, CRIU and the standby, and what binds |
 | [whole-rack](whole-rack.md) | The whole rack on 135 machines: what held, what broke, and what binds |
+| [where-the-time-goes](where-the-time-goes.md) | The whole rack beside its limit: each phase, what the machines did, and why the last were last |
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |

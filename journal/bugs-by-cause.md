@@ -1,6 +1,6 @@
 # Bugs by cause
 
-This page lists every entry of [bugs/](bugs), fixed or open, under its main cause. [Known issues](../docs/known-issues.md) lists those that are open.
+This page lists every entry of [bugs/](bugs), fixed or open, under its main cause. [Known issues](../README.md#known-issues) lists those that are open.
 
 The causes are **model-labelled**: a model read each entry's title and the start of its account of the cause, and chose one label. Nobody has checked them, and many entries would fit a second.
 
@@ -42,6 +42,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A deadline assumed 50 MiB/s for files](bugs/deadline-assumed-a-fast-link.md)
 - [A DEL before the agent had started left its task](bugs/del-before-the-agent-leaves-the-task.md)
 - [A device was known by its name, and a namespace by its path](bugs/device-and-namespace-known-by-name.md)
+- [A drain restarted a task for one bad target, while sound ones were never tried](bugs/drain-charges-a-targets-fault-to-the-task.md)
 - [A drain gave up on a target that only lacked room](bugs/drain-gives-up-for-a-second-disks-files.md)
 - [A drain made SQLCipher lose commits](bugs/drain-makes-sqlcipher-lose-commits.md)
 - [An exec has the machine's clocks where a script hides runc's root](bugs/exec-under-a-hidden-root-has-another-clock.md)
@@ -69,6 +70,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A CNI 0.3 DEL succeeded without the cluster's directory](bugs/old-cni-del-succeeds-without-the-cluster.md)
 - [An owed `discard` ended a live copy in the same epoch](bugs/owed-discard-kills-a-container-that-came-back.md)
 - [An owner that was removed between hops came back](bugs/owner-removed-between-hops-comes-back.md)
+- [A paused drain hid a replica from its spread group](bugs/paused-drain-hides-a-replica-from-its-group.md)
 - [A paused sender did not hear of a reset that was lost](bugs/paused-sender-misses-a-lost-reset.md)
 - [A paused perch-services had kubelet kill pods](bugs/paused-services-fail-probes.md)
 - [A pod's move passed over mounts that it did not know](bugs/pod-move-passes-over-mounts.md)
@@ -117,6 +119,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [Each crash of a program that dials left a lost task](bugs/crashed-dialer-leaves-a-lost-task.md)
 - [With the CRIU mover, deleting a task killed its program at once](bugs/criu-deletion-gave-no-sigterm.md)
 - [A task was listed with a checkpoint whose process had died](bugs/dead-checkpoint-is-still-listed.md)
+- [A deadline let a task arrive, and forgot tasks whose check had failed](bugs/deadline-misses-arrivals-and-failed-checks.md)
 - [Connections to a deleted task hung](bugs/deleted-address-hangs.md)
 - [Deleted clients left their streams behind](bugs/deleted-clients-leave-streams.md)
 - [A deleted sender's acknowledged messages were dropped](bugs/deletion-drops-acknowledged-messages.md)
@@ -191,6 +194,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [An unknown gRPC method was denied, and not unimplemented](bugs/unknown-method-is-denied.md)
 - [Unlabelling the last namespace opened its tenant's pods](bugs/unlabelled-namespace-opens-its-tenants-pods.md)
 - [An unready host at rest raises an alert (open)](bugs/unready-host-at-rest-raises-an-alert.md)
+- [A drain that only waits ignored its greatest stall](bugs/waiting-drain-ignores-its-max-stall.md)
 - [A list and a watch gave a wrong mirror of the hosts](bugs/watch-misses-host-changes.md)
 - [A checkpoint that held a zero address could not be read back](bugs/zero-address-cannot-be-read-back.md)
 
@@ -702,7 +706,9 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 
 Input was taken in another meaning, or a message, the package or the manual said something untrue.
 
+- [An aborted move's JSON lacked its freeze](bugs/aborted-moves-json-lacks-its-freeze.md)
 - [A `ca.crt` with a byte order mark was refused, or half read](bugs/authority-with-a-byte-order-mark.md)
+- [A bandwidth with a decimal comma was ten times more](bugs/bandwidth-with-a-decimal-comma-is-ten-times-more.md)
 - [A cancelled drain hid the tasks that it had lost](bugs/cancelled-drain-hides-its-losses.md)
 - [The changelog left out answers that had changed](bugs/changelog-omits-changed-answers.md)
 - [`gateway --check` passed a device's name that Linux never takes](bugs/check-passes-a-bad-device.md)
@@ -739,6 +745,7 @@ A test or a checker raised a false alarm, or excused too much.
 - [The record checker excused too much, and misread a stopping host](bugs/checker-excused-too-much.md)
 - [The record checker called two waits stalls that the guarantees allow](bugs/checker-raised-two-false-alarms.md)
 - [Four checks excused more than they had to](bugs/checks-excused-too-much.md)
+- [CI could not pass on a processor without AMX](bugs/ci-needs-amx.md)
 - [A gateway's test failed now and then, at a bind](bugs/gateway-test-bound-a-tentative-address.md)
 - [The benchmark passed a drain that killed its tasks](bugs/judge-passes-a-drain-that-kills.md)
 - [The benchmark's judge raises false alarms](bugs/judge-raises-false-alarms.md)
@@ -775,3 +782,10 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [A timeout of `resume` ended a sound task](bugs/a-timeout-of-resume-ends-a-sound-task.md)
+- [An agent panicked when its lane's registry was full](bugs/full-registry-crashes-an-agent.md)

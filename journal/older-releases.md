@@ -41,3 +41,19 @@ which was untrue: the host answered, and was ignored for its release. A drain no
 
 - The router's ignored `--runtime-dir`. Settings that work under 0.6 must start 0.7.
 - Giving containerd's snapshots back when an agent exits in a cold move. It was written for going back to 0.5, but it also lets the container's owner start it.
+
+## 0.8 runs beside 0.7 alone
+
+The same steps were taken again. Histories of edition 5 were recorded first, by cef49522's rules. A program whose supervisor is of 0.6 is now refused every move, so the three files that made up for that supervisor from outside are gone.
+The scripts that mixed in 0.6 are aimed at 0.7.
+
+These bugs ended so, **without a fix**. Each needs a running node or program of 0.6:
+
+| Bug | What it was |
+|---|---|
+| `move-from-0-6-swells-forked-workers` | Forked workers that left such a host each got a copy of what they shared. |
+| `move-with-0-6-keeps-its-losses` | A target copied a shared disk onto itself, and a source lost mapped writes and changed exit codes. |
+| `read-only-bind-stays-writable` | A second read-only bind became writable on such a target. |
+| `upgrade-restarts-pods` | Pods failed their liveness probes while a node of 0.6 pulled the new image. |
+| `host-of-0-6-drops-a-programs-max-stall` | Such a host dropped the limit from a program's recipe. |
+| `dry-run-in-mid-upgrade-ignores-max-stall` | Below cluster version 0.7, a dry run ignored a limit for which the drain was refused. |

@@ -99,7 +99,7 @@ Under `runc` and containerd, redis, memcached, the JVM, Node 20 and the SQLite s
 
 ## Still wrong
 
-Each is an [open bug](../docs/known-issues.md).
+Each is an [open bug](../README.md#known-issues).
 
 **A signal that reaches the source after its release is lost.** See [bugs/late-signals.md](bugs/late-signals.md).
 

@@ -33,7 +33,7 @@ func packCommand() *cobra.Command {
 		Long: `Fills a new directory with this program, CRIU, containerd, runc, iproute2, their
 libraries, and the servers' images. Copy it to the same path on every machine, and
 run its bin/perch there.`,
-		Example: "  perch bench pack /opt/perch-bench --node-binary ./perch-0.6",
+		Example: "  perch bench pack /opt/perch-bench --node-binary ./perch-0.7",
 		Args:    cobra.ExactArgs(1),
 		RunE: runE(func(cmd *cobra.Command, args []string) error {
 			return containers.Pack(cmd.Context(), args[0], releases)

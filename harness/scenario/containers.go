@@ -81,7 +81,7 @@ func isContainerName(name string) bool { return len(name) <= 32 && containerName
 func size(lo, hi uint64) parser[int] {
 	return func(text string) (int, error) {
 		n, err := humanize.ParseBytes(text)
-		if err != nil || n < lo || n > hi {
+		if err != nil || strings.Contains(text, ",") || n < lo || n > hi { // the parser drops a decimal comma
 			return 0, fmt.Errorf("want a size such as 64MiB, from %s to %s", humanize.IBytes(lo), humanize.IBytes(hi))
 		}
 		return int(n), nil

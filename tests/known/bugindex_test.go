@@ -43,7 +43,7 @@ var causes = []cause{
 // The index has no totals, so that two commits that each add an entry merge into an index that is still current.
 const indexIntroduction = `# Bugs by cause
 
-This page lists every entry of [bugs/](bugs), fixed or open, under its main cause. [Known issues](../docs/known-issues.md) lists those that are open.
+This page lists every entry of [bugs/](bugs), fixed or open, under its main cause. [Known issues](../README.md#known-issues) lists those that are open.
 
 The causes are **model-labelled**: a model read each entry's title and the start of its account of the cause, and chose one label. Nobody has checked them, and many entries would fit a second.
 

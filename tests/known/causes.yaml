@@ -1,6 +1,7 @@
 # The main cause of each entry of journal/bugs. A model gave these labels. bugindex_test.go defines the causes.
 # After a change, `go test ./tests/known -update` rewrites journal/bugs-by-cause.md. Keep the lines sorted, so that edits merge.
 a-look-harms-the-task: side-effect
+aborted-moves-json-lacks-its-freeze: interface
 aborted-restore-discards-the-next-trys-container: guess
 add-during-a-drain: race
 add-takes-a-go-tasks-address: missed-case
@@ -21,6 +22,7 @@ audit-of-0-5-had-gaps: releases
 authority-with-a-byte-order-mark: interface
 backup-fails-on-a-bucket: platform
 backup-in-the-data-directory: guess
+bandwidth-with-a-decimal-comma-is-ten-times-more: interface
 batch-kills-every-replica: limit
 batches-outgrow-their-limits: limit
 blocked-checkpoint-freezes-for-ever: timer
@@ -50,6 +52,7 @@ checkpoint-delivers-a-message-again: race
 checkpoint-over-distance: timer
 checkpoints-pile-up: limit
 checks-excused-too-much: test
+ci-needs-amx: test
 claims-of-arriving-volumes: several
 claims-refused-harmless-moves: several
 client-deletes-a-container-in-a-cold-move: platform
@@ -126,6 +129,7 @@ dead-checkpoint-is-still-listed: missed-case
 deadline-assumed-a-fast-link: guess
 deadline-dropped-a-spread: timer
 deadline-misses-a-long-outage: timer
+deadline-misses-arrivals-and-failed-checks: missed-case
 deadline-stands-still-without-a-leader: timer
 deadline-waited-for-a-spread: timer
 del-before-the-agent-leaves-the-task: guess
@@ -146,6 +150,7 @@ disk-of-another-cluster: lost-history
 dns-gives-the-previous-holder: partial-view
 double-move-drops-tcp-bytes: race
 drain-blames-an-uncordon: interface
+drain-charges-a-targets-fault-to-the-task: guess
 drain-dropped-a-step-too-soon: missed-case
 drain-exceeds-parallel: race
 drain-gives-a-stale-reason: interface
@@ -413,6 +418,7 @@ pages-that-were-untrue: interface
 passing-directories-abort-a-move: platform
 passing-refusal-barred-a-target: timer
 paused-caller-writes-twice: timer
+paused-drain-hides-a-replica-from-its-group: guess
 paused-full-stream-drops-acknowledged-messages: missed-case
 paused-router-leaves-deleted-tasks-running: partial-view
 paused-router-names-a-dead-gateway: partial-view
@@ -421,8 +427,8 @@ paused-sender-misses-a-lost-reset: guess
 paused-services-fail-probes: guess
 paused-task-waits-for-a-deleted-peer: missed-case
 php-with-its-jit-never-moves: platform
-plan-enters-an-excluded-rack: missed-case
 plan-enters-an-excluded-rack-later: race
+plan-enters-an-excluded-rack: missed-case
 plan-misreads-numbers: interface
 pod-between-hops-belongs-to-nobody: missed-case
 pod-move-deletes-on-any-surprise: missed-case
@@ -670,6 +676,7 @@ vouch-gives-a-lost-task-anothers-kind: lost-history
 vouch-is-forgotten: half-done
 vouched-tail-overrules-the-fleet: lost-history
 waiting-container-outlives-its-task: partial-view
+waiting-drain-ignores-its-max-stall: missed-case
 waking-tasks-hold-without-limit: limit
 watch-misses-host-changes: missed-case
 watcher-of-0-5-no-longer-moves-cold: releases

@@ -1,4 +1,4 @@
-// Package known keeps the bugs that are still open. open.yaml lists them, docs/known-issues.md follows that list, and
+// Package known keeps the bugs that are still open. open.yaml lists them, the README follows that list, and
 // each has a test that is expected to fail: a script in testdata, or an exact Go test that calls [Fails].
 // Its tests also generate journal/bugs-by-cause.md, from causes.yaml.
 // It imports nothing of Perch, so that any package's tests may use it.

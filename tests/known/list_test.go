@@ -74,12 +74,17 @@ func TestEachOpenBugIsDescribedAndHasATest(t *testing.T) {
 		if strings.TrimSpace(b.Text) == "" {
 			t.Errorf("%s has no text", b.Name)
 		}
-		if len(b.Scripts)+len(b.Tests) == 0 {
+		if len(b.Scripts)+len(b.Stock)+len(b.Tests) == 0 {
 			t.Errorf("%s has no test", b.Name)
 		}
 		for _, script := range b.Scripts {
 			if scripts[script] == "" {
 				t.Errorf("%s: testdata has no executable script %s", b.Name, script)
+			}
+		}
+		for _, test := range b.Stock {
+			if _, err := os.Stat(filepath.Join(root, "tests/stock/open", test)); err != nil {
+				t.Errorf("%s: %v", b.Name, err)
 			}
 		}
 		for _, test := range b.Tests {
@@ -90,30 +95,30 @@ func TestEachOpenBugIsDescribedAndHasATest(t *testing.T) {
 	}
 }
 
-func bullets(bugs []buglist.Bug, kind string) string {
-	var lines strings.Builder
+func bullets(bugs []buglist.Bug, kind string) (lines []string) {
 	for _, b := range bugs {
 		if b.Kind == kind {
-			lines.WriteString("- " + strings.Join(strings.Fields(b.Text), " ") + "\n")
+			lines = append(lines, "- "+strings.Join(strings.Fields(b.Text), " ")+"\n")
 		}
 	}
-	return lines.String()
+	return lines
 }
 
-// readmeSection has the bugs that lose data, which no reader should have to look for.
+// readmeSection folds every kind but lost data, which no reader should have to look for.
 func readmeSection(bugs []buglist.Bug) string {
-	return "\nThese open bugs can lose data. [Known issues](docs/known-issues.md) has all the others.\n\n" + bullets(bugs, kinds[0].name)
-}
-
-func knownIssuesPage(bugs []buglist.Bug) string {
-	var page strings.Builder
-	page.WriteString("\nThese bugs are open, worst first. Each breaks a promise of the manual, and [has a test](reference/testing.md#fault-scripts-and-open-bugs) that is expected to fail.\n")
-	for _, k := range kinds {
-		if lines := bullets(bugs, k.name); lines != "" {
-			fmt.Fprintf(&page, "\n## %s\n\n%s", k.heading, lines)
+	var section strings.Builder
+	section.WriteString("\nEach of these open bugs breaks a promise, and [has a test](docs/reference/testing.md#fault-scripts-and-open-bugs) that is expected to fail.\n")
+	for i, k := range kinds {
+		lines := bullets(bugs, k.name)
+		switch {
+		case len(lines) == 0:
+		case i == 0:
+			fmt.Fprintf(&section, "\n### %s\n\n%s", k.heading, strings.Join(lines, ""))
+		default:
+			fmt.Fprintf(&section, "\n<details><summary>%s (%d)</summary>\n\n%s\n</details>\n", k.heading, len(lines), strings.Join(lines, ""))
 		}
 	}
-	return strings.ReplaceAll(page.String(), "](docs/", "](") // the list's links are relative to the README
+	return section.String()
 }
 
 // endsWith checks all that follows a heading in a file.
@@ -131,11 +136,6 @@ func endsWith(t *testing.T, file, heading, want string) {
 	}
 }
 
-func TestTheReadmeEndsWithExactlyTheLossesOfData(t *testing.T) {
+func TestTheReadmeEndsWithExactlyTheOpenBugs(t *testing.T) {
 	endsWith(t, "README.md", "\n## Known issues\n", readmeSection(openBugs(t)))
-}
-
-func TestTheKnownIssuesAreExactlyTheOpenBugs(t *testing.T) {
-	page := strings.ReplaceAll(knownIssuesPage(openBugs(t)), "](journal/", "](../journal/")
-	endsWith(t, "docs/known-issues.md", "# Known issues\n", page)
 }

@@ -1,10 +1,11 @@
 # The bugs that are still open, worst first within each kind. A bug leaves this list when its fix is merged.
-# After a change, `go test ./tests/known -update` rewrites README.md and docs/known-issues.md. Links are relative to the README.
+# After a change, `go test ./tests/known -update` rewrites the end of README.md. Links are relative to the README.
 #
 #   - name: plain-words
 #     kind: lost data                  # or: wrong answer, crash or hang, hole, other promise
 #     text: The trigger, what happens, and any way round.
 #     scripts: [script]
+#     stock: [test]                    # files of tests/stock/open
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
@@ -31,16 +32,115 @@ bugs:
     text: >-
       A containerd client hears that a cold move has stopped its container, and begins to delete it only after the move has aborted. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
     scripts: [containerd-slow-client-deletes-a-restarted-container]
-  - name: move-from-0-6-swells-forked-workers
-    kind: lost data
-    text: >-
-      In a move from a host of 0.6, some forked workers each get a copy of memory that they shared, and may later be killed at their limit. So can those of a program that 0.6 started, in its first move. Upgrade the source's agent and start such a program again, or move them cold.
-    scripts: [move-from-0-6-swells-forked-workers]
   - name: agents-stop-fails-a-probe-that-may-fail-only-once
     kind: lost data
     text: >-
       The TCP, HTTP or gRPC probe that is under way as a node's agent stops or pauses fails, as can one that meets a freeze while `perch-services` is down or has just paused. With a liveness `failureThreshold` of 1, kubelet restarts the pod. Raise that, or drain the node first.
     scripts: [stopped-agent-fails-a-probe-that-may-fail-only-once]
+  - name: cold-move-empties-a-containers-tmpfs
+    kind: lost data
+    text: >-
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does, even if it aborts after the stop. Keep such files in a volume.
+    scripts:
+      - cold-move-empties-a-containers-tmpfs
+      - aborted-cold-move-empties-a-tmpfs
+      - cold-move-needs-a-tmpfs-twice-on-the-target
+      - cold-move-overfills-a-tmpfs-with-its-images-files
+  - name: new-inode-numbers-lose-data
+    kind: lost data
+    text: >-
+      A moved file has new device and inode numbers, and some programs take those for its identity. After a live move Firebird loses commits, Samba forgets its locks, and `varnishncsa` drops lines. Move such tasks cold.
+    scripts: [move-makes-firebird-lose-commits, move-makes-samba-forget-its-locks, move-makes-varnish-drop-log-lines]
+  - name: room-is-not-enforced
+    kind: lost data
+    text: >-
+      Movers take memory that nothing has reserved, above all for a task with thousands of threads, files or mappings. On a host with under about 700 MiB free, a move or a dry run can make the kernel kill another container.
+    scripts: [drain-of-a-host-short-of-memory-kills-a-container, mover-outgrows-its-reserve-and-kills-a-neighbour, arrival-with-many-threads-kills-a-resident]
+  - name: move-into-a-full-host-kills-another-container
+    kind: lost data
+    text: >-
+      If a task maps a hole in its heap again during the copy, as a JVM does, the target takes a second copy of that heap. On a full host the kernel then kills another container.
+    scripts: [move-into-a-full-host-kills-another-container, filled-hole-makes-the-target-hold-a-second-copy]
+  - name: move-keeps-freed-shared-memory-and-kills-its-task
+    kind: lost data
+    text: >-
+      During a copy the mover keeps shared memory that the task has freed, or fills it again. A container can then be killed at its limit.
+    scripts: [move-keeps-freed-shared-memory-and-kills-its-task, move-refills-freed-shared-memory]
+  - name: cancelled-move-copies-shared-huge-pages-and-kills-workers
+    kind: lost data
+    text: >-
+      A cancelled move can give forked workers their own copies of huge pages that they shared, so that they are killed at their limit.
+    scripts: [cancelled-move-copies-shared-huge-pages-and-kills-workers]
+  - name: move-makes-lazily-freed-memory-permanent
+    kind: lost data
+    text: >-
+      Memory that a program has given back with `MADV_FREE` arrives as ordinary memory, so the container can later be killed at its limit.
+    scripts: [move-makes-lazily-freed-memory-permanent]
+  - name: move-swells-the-children-of-several-threads
+    kind: lost data
+    text: >-
+      Workers that several threads have forked each arrive with a copy of memory that they shared, and can later be killed at their limit.
+    scripts: [move-swells-the-children-of-several-threads]
+  - name: move-cuts-bytes-out-of-haproxys-spliced-streams
+    kind: lost data
+    text: >-
+      A pipe that `splice` has filled beyond its nominal size loses the excess in a live move, so HAProxy with `option splice-response` sends wrong bytes. Turn splicing off.
+    scripts: [move-cuts-bytes-out-of-haproxys-spliced-streams]
+  - name: standby-loses-a-tmpfs-whose-parent-is-renamed
+    kind: lost data
+    text: >-
+      If a container renames a directory above one of its tmpfs mounts during the copy, the mount and its files are lost.
+    scripts: [standby-loses-a-tmpfs-whose-parent-is-renamed]
+  - name: move-hides-a-failed-write-from-fsync
+    kind: lost data
+    text: >-
+      If the source's disk has failed a write that the task has yet to hear of, its `fsync` succeeds after a live move.
+    scripts: [move-hides-a-failed-write-from-fsync]
+  - name: sources-long-pause-after-an-abort-destroys-its-task
+    kind: lost data
+    text: >-
+      If a host stands still for over about 25 s just as its agent resumes a task, the task is ended.
+    scripts: [sources-long-pause-after-an-abort-destroys-its-task, targets-long-pause-at-the-resume-loses-a-task]
+  - name: move-loses-a-file-of-podman-cp
+    kind: lost data
+    text: >-
+      A file that `podman cp` puts into a container during its freeze is lost.
+    scripts: [move-loses-a-file-of-podman-cp]
+  - name: freeze-fails-a-podman-health-check
+    kind: lost data
+    text: >-
+      A Podman health check that meets a freeze fails. With `--health-on-failure kill` and one retry, Podman then kills the container.
+    scripts: [freeze-fails-a-podman-health-check]
+  - name: podman-move-drops-log-lines-that-conmon-has-yet-to-write
+    kind: lost data
+    text: >-
+      Lines that a Podman container has written, and that conmon has yet to log, are in neither host's log after a move.
+    scripts: [podman-move-drops-log-lines-that-conmon-has-yet-to-write]
+  - name: moved-podman-container-dies-for-one-worker
+    kind: lost data
+    text: >-
+      A moved Podman container that meets its memory limit can be killed whole, where it would have lost one worker.
+    scripts: [moved-podman-container-dies-for-one-worker]
+  - name: throttle-fails-a-pods-liveness-probe
+    kind: lost data
+    text: >-
+      A copy's throttle can make a busy pod fail its liveness probe, so that kubelet restarts it.
+    scripts: [throttle-fails-a-pods-liveness-probe]
+  - name: moved-pod-keeps-its-old-memory-limit
+    kind: lost data
+    text: >-
+      A pod whose resize was deferred keeps its old memory limit after a move, though its status has the new one, and can be killed at the old.
+    scripts: [moved-pod-keeps-its-old-memory-limit]
+  - name: fallback-spends-a-pods-tries
+    kind: lost data
+    text: >-
+      A standby's fallback uses up a pod's three tries. One more failure then kills a pod that only prefers to move.
+    scripts: [fallback-spends-a-pods-tries]
+  - name: deleted-node-loses-its-other-tasks-to-a-short-silence
+    kind: lost data
+    text: >-
+      A machine whose Node was deleted, and that goes on as a plain host, is switched off by the controller at its next silence. Its tasks are then lost. Give it another name.
+    scripts: [deleted-node-loses-its-other-tasks-to-a-short-silence]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -132,6 +232,126 @@ bugs:
     scripts: [slow-move-counts-as-a-failed-eviction]
     tests:
       - {package: kubernetes/internal/controller, name: TestOneCallEvictsAPodWhoseMoveTakesFiveMinutes}
+  - name: checkpoint-delivers-a-message-again
+    kind: wrong answer
+    text: >-
+      A Go task moves with an unread message, reads it, and its host dies before the move's other host hears that it runs. `restart --from-checkpoint` then delivers that message again. Make such messages safe to repeat, or restart afresh.
+    scripts: [checkpoint-delivers-a-message-again]
+  - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
+    kind: wrong answer
+    text: >-
+      A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
+    scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
+  - name: move-back-makes-dlopen-give-another-library
+    kind: wrong answer
+    text: >-
+      A moved file can take the numbers that the task has known for another file. `dlopen` then returns the wrong library. Move such tasks cold.
+    scripts: [move-back-makes-dlopen-give-another-library]
+  - name: move-breaks-dovecots-open-sessions
+    kind: wrong answer
+    text: >-
+      After a live move, every save in an open session of Dovecot fails, since its files have new numbers. Move it cold.
+    scripts: [move-breaks-dovecots-open-sessions]
+  - name: move-turns-dropped-pages-of-a-file-into-stale-copies
+    kind: wrong answer
+    text: >-
+      Pages of a file's private mapping that the task drops during the copy arrive as stale copies, and no longer follow the file.
+    scripts: [move-turns-dropped-pages-of-a-file-into-stale-copies]
+  - name: move-abandons-the-robust-mutex-of-an-orphan
+    kind: wrong answer
+    text: >-
+      If a process's parent ends during the copy, a robust mutex that its second thread holds is marked as abandoned, and another process gets it.
+    scripts: [move-abandons-the-robust-mutex-of-an-orphan]
+  - name: fallback-drops-a-pressure-trigger
+    kind: wrong answer
+    text: >-
+      A trigger on a file of `/proc/pressure` is lost in a live move, and every poll then reports pressure.
+    scripts: [fallback-drops-a-pressure-trigger]
+  - name: criu-gives-a-users-sockets-and-pipes-to-root
+    kind: wrong answer
+    text: >-
+      After CRIU has moved a task that is not root's, its sockets and pipes belong to root. A new worker cannot then share its `SO_REUSEPORT` port, nor open `/dev/stdout`.
+    stock: [criu-gives-a-users-sockets-and-pipes-to-root]
+  - name: standby-drops-a-directory-watch-that-began-in-the-copy
+    kind: wrong answer
+    text: >-
+      An `F_NOTIFY` watch that begins during the copy is lost.
+    scripts: [standby-drops-a-directory-watch-that-began-in-the-copy]
+  - name: move-uses-up-a-proxys-outgoing-ports
+    kind: wrong answer
+    text: >-
+      A moved connection keeps its local port from all other destinations, so a proxy with tens of thousands can get `EADDRNOTAVAIL`.
+    scripts: [move-uses-up-a-proxys-outgoing-ports]
+  - name: move-gives-a-faults-handler-the-wrong-cause
+    kind: wrong answer
+    text: >-
+      If a freeze comes between a page fault and its `SIGSEGV` handler, the handler's context has the wrong trap, error code and address.
+    scripts: [move-gives-a-faults-handler-the-wrong-cause]
+  - name: move-tears-a-line-of-a-proc-file
+    kind: wrong answer
+    text: >-
+      A task that has read part of a file in `/proc` can get half a line of it after a live move.
+    scripts: [move-tears-a-line-of-a-proc-file]
+  - name: move-sends-udp-flows-to-other-workers
+    kind: wrong answer
+    text: >-
+      After a live move, UDP sockets that share a port get other datagrams than before. Under `SO_REUSEPORT` clients reach other workers, and under `SO_REUSEADDR` an older socket can get them all.
+    scripts: [move-sends-udp-flows-to-other-workers, move-gives-a-udp-port-back-to-its-older-socket]
+  - name: move-resets-a-closed-loopback-connection-and-pins-its-task
+    kind: wrong answer
+    text: >-
+      A connection over loopback whose other end is closed has a pending error after a live move. Later moves abort until the program looks at that socket.
+    scripts: [move-resets-a-closed-loopback-connection-and-pins-its-task]
+  - name: move-to-a-larger-host-overruns-a-table-of-processors
+    kind: wrong answer
+    text: >-
+      After a move to a host with more processors, a program that has a slot for each can be told that it runs on one beyond its table.
+    scripts: [move-to-a-larger-host-overruns-a-table-of-processors]
+  - name: moved-task-reads-the-targets-stale-cache-of-nfs
+    kind: wrong answer
+    text: >-
+      A moved task can see the old size of a file on NFS that it has just written, if the target has that file's attributes cached.
+    stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
+  - name: cut-makes-a-server-get-a-request-twice
+    kind: wrong answer
+    text: >-
+      After a cut or a gateway's death, a server that answers with SYN cookies can read a finished request again, on a connection that nobody opened.
+    scripts: [cut-makes-a-server-get-a-request-twice, dead-gateway-makes-a-server-get-requests-twice]
+  - name: podman-stop-in-a-move-leaves-the-container-running
+    kind: wrong answer
+    text: >-
+      `podman stop`, `kill` and `update` can succeed late in a move, and have no effect on the copy that lives. Repeat them on the target.
+    scripts: [podman-stop-in-a-move-leaves-the-container-running, move-loses-a-containers-sigkill, move-undoes-an-update-of-limits]
+  - name: signal-on-the-target-ends-an-arriving-container
+    kind: wrong answer
+    text: >-
+      During a copy the target's Podman lists the container as running. A signal that is sent to it there is lost, and aborts the move.
+    scripts: [signal-on-the-target-ends-an-arriving-container]
+  - name: restarted-sidecar-loses-its-pods-shared-memory
+    kind: wrong answer
+    text: >-
+      A container of a moved Podman pod that is restarted gets an empty `/dev/shm` of its own, and the host's uptime. Restart the whole pod.
+    scripts: [restarted-sidecar-loses-its-pods-shared-memory, restarted-sidecar-has-another-clock]
+  - name: dry-run-ignores-the-deadline
+    kind: wrong answer
+    text: >-
+      A dry run ignores `--deadline`, so it calls a task `live` that the drain restarts at once.
+    scripts: [dry-run-ignores-the-deadline]
+  - name: dry-run-misses-a-kept-checkpoint
+    kind: wrong answer
+    text: >-
+      A dry run misses a lost task's checkpoint that a host keeps, for which the drain waits.
+    scripts: [dry-run-misses-a-kept-checkpoint]
+  - name: agents-restart-hides-a-long-freeze
+    kind: wrong answer
+    text: >-
+      A freeze is reported as too short if an agent restarts during it, or if the release is slow to reach the target.
+    scripts: [agents-restart-hides-a-long-freeze, late-release-hides-a-long-freeze]
+  - name: restore-forgets-the-hosts-that-are-out
+    kind: wrong answer
+    text: >-
+      After a restore, drained hosts no longer count against the budget of hosts.
+    scripts: [restore-forgets-the-hosts-that-are-out, restore-frees-the-budget-of-drained-hosts]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -144,6 +364,76 @@ bugs:
     tests:
       - {package: internal/move/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
       - {package: internal/move/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
+  - name: move-silences-a-signalfd-in-an-inherited-epoll-set
+    kind: crash or hang
+    text: >-
+      A worker that has added a signalfd to an epoll set which its parent also holds hears no more signals after a live move.
+    scripts: [move-silences-a-signalfd-in-an-inherited-epoll-set]
+  - name: move-loses-the-sigio-that-a-writer-waits-for
+    kind: crash or hang
+    text: >-
+      A writer that waits for `SIGIO` after `EAGAIN` never gets it after a live move.
+    scripts: [move-loses-the-sigio-that-a-writer-waits-for]
+  - name: narrowed-way-hangs-tcp
+    kind: crash or hang
+    text: >-
+      If the way between two hosts narrows without ICMP, or a task moves to a host with a smaller MTU, a TCP connection can stop for two minutes.
+    scripts: [narrowed-way-hangs-tcp, move-to-a-narrow-host-hangs-tcp]
+  - name: cut-crashes-a-busy-agent
+    kind: crash or hang
+    text: >-
+      An agent panics if its tasks have about 13,000 packets outstanding to a host that does not answer.
+    scripts: [cut-crashes-a-busy-agent, dead-subscribers-crash-an-agent]
+  - name: move-reopens-a-containers-ended-input
+    kind: crash or hang
+    text: >-
+      A containerd job whose input has ended waits for ever at its next read after a move.
+    scripts: [move-reopens-a-containers-ended-input]
+  - name: replaced-node-with-a-new-address-never-gets-ready
+    kind: crash or hang
+    text: >-
+      A machine that takes a deleted Node's name, at another IP address, never becomes ready. Switch the old host off, and retire it.
+    scripts: [replaced-node-with-a-new-address-never-gets-ready]
+  - name: tainted-nodes-never-get-a-controller
+    kind: crash or hang
+    text: >-
+      If every agent falls silent and the controller's pods are replaced meanwhile, they cannot be scheduled, so nothing lifts the nodes' taints. Remove one by hand.
+    scripts: [tainted-nodes-never-get-a-controller]
+  - name: many-udp-ports-stop-every-service
+    kind: crash or hang
+    text: >-
+      One Service with thousands of pairs of a UDP port and a backend ends the translation of all Services.
+    scripts: [many-udp-ports-stop-every-service]
+  - name: large-spread-groups-stall-the-store
+    kind: crash or hang
+    text: >-
+      In a fleet of thousands of hosts, a request that creates many large spread groups stops the store for seconds. Create one at a time.
+    scripts: [large-spread-groups-stall-the-store]
+  - name: slowness-bars-a-standby-for-good
+    kind: crash or hang
+    text: >-
+      A slow disk, a busy moment or very many files can make a container's standby fail twice. It is then left to CRIU for as long as it stays on that host, and may not move live at all.
+    scripts: [postgresql-beside-a-backup-never-moves-again, busy-moment-bars-a-containers-standby-for-good, many-small-files-cost-a-container-its-standby]
+  - name: overloaded-container-with-a-cpu-limit-never-stops
+    kind: crash or hang
+    text: >-
+      A container that gets little CPU, by its limit or its weight, is too slow to stop, and its moves abort. Give it more for the drain.
+    scripts: [overloaded-container-with-a-cpu-limit-never-stops, best-effort-container-on-a-busy-host-never-stops]
+  - name: short-stalls-restart-a-copy-for-ever
+    kind: crash or hang
+    text: >-
+      A copy starts again whenever its link stalls for 0.7 s, so over such a link a large task never moves.
+    scripts: [short-stalls-restart-a-copy-for-ever]
+  - name: grown-rack-blocks-the-queue-of-drains
+    kind: crash or hang
+    text: >-
+      A queued drain whose rack grows beyond the budget, or whose tasks have nowhere to go, holds up all later drains. Cancel it.
+    scripts: [grown-rack-blocks-the-queue-of-drains, queued-drain-takes-a-host-whose-tasks-have-nowhere-to-go]
+  - name: pin-stops-a-sound-majority
+    kind: crash or hang
+    text: >-
+      Two sound replicas of three can wait for a vouch if one was briefly away, and the third died as the routers restarted, or has a full disk after a power cut. So can they if the third is dead and a clock jumps.
+    scripts: [returning-replica-waits-for-a-dead-ones-router, power-cut-with-a-pin-waits-for-a-full-disk, one-dead-and-one-clock-that-jumps]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -186,10 +476,15 @@ bugs:
     text: >-
       A revocation misses a gateway or Go program with its own certificate on that machine, if that host is off. Retire that host, and revoke its name too.
     scripts: [revocation-misses-a-gateway-that-was-shut-down]
+  - name: standby-gives-a-tmpfs-file-its-directorys-acl
+    kind: hole
+    text: >-
+      A file that is renamed during the copy into a tmpfs directory with a default ACL arrives with that ACL, so others may read it.
+    scripts: [standby-gives-a-tmpfs-file-its-directorys-acl]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
-      A Podman container's log in journald or at a `--log-opt path` stays on the source, so `podman logs` is empty after a move. Use `k8s-file` at its usual path.
+      A Podman container's log in journald, which is the default under systemd, or at a `--log-opt path` stays on the source, so `podman logs` is empty after a move. Use `k8s-file` at its usual path.
     scripts: [podman-move-leaves-a-log-with-its-own-path]
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
@@ -290,11 +585,6 @@ bugs:
     text: >-
       A Podman or containerd container with a user namespace is refused even a cold move. So is one with a terminal under runc alone. Stop it, and start it elsewhere.
     scripts: [container-with-a-user-namespace-never-moves, runc-container-with-a-terminal-never-moves]
-  - name: checkpoint-delivers-a-message-again
-    kind: other promise
-    text: >-
-      A Go task moves with an unread message, reads it, and its host dies before the move's other host hears that it runs. `restart --from-checkpoint` then delivers that message again. Make such messages safe to repeat, or restart afresh.
-    scripts: [checkpoint-delivers-a-message-again]
   - name: podman-late-dependant-keeps-the-sources-copy
     kind: other promise
     text: >-
@@ -305,20 +595,6 @@ bugs:
     text: >-
       A program with SQLite linked statically that calls `stat` on its open database, and then only computes, can be refused a live move until it leaves that function.
     scripts: [computing-program-with-static-sqlite-never-moves]
-  - name: cold-move-empties-a-containers-tmpfs
-    kind: other promise
-    text: >-
-      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does, even if it aborts after the stop. Keep such files in a volume.
-    scripts:
-      - cold-move-empties-a-containers-tmpfs
-      - aborted-cold-move-empties-a-tmpfs
-      - cold-move-needs-a-tmpfs-twice-on-the-target
-      - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: late-answer-to-a-closed-twin-changes-a-udp-sockets-port
-    kind: other promise
-    text: >-
-      A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
-    scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
   - name: pod-that-fails-in-its-copy-and-recovers-stays-unready
     kind: other promise
     text: >-
@@ -383,8 +659,100 @@ bugs:
   - name: programs-mover-takes-too-much-memory
     kind: other promise
     text: >-
-      The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48.
+      The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48. Drains of containers have taken 324 to 700 MiB, where they should take 128.
     scripts: [criu-move-holds-a-second-copy]
+  - name: move-of-deleted-files-takes-gigabytes-of-memory
+    kind: other promise
+    text: >-
+      Moving deleted files takes three to five times their size in memory, at both hosts.
+    scripts: [move-of-deleted-files-takes-gigabytes-of-memory]
+  - name: move-drops-a-deleted-files-reserved-room
+    kind: other promise
+    text: >-
+      A deleted file loses the room that `posix_fallocate` reserved for it.
+    scripts: [move-drops-a-deleted-files-reserved-room]
+  - name: killed-mover-leaves-a-deleted-files-name-on-the-target
+    kind: other promise
+    text: >-
+      If the target's mover is killed while it makes a deleted file again, that file's name stays there, and later moves to the host are refused. Remove it.
+    scripts: [killed-mover-leaves-a-deleted-files-name-on-the-target]
+  - name: move-drops-memory-high-and-limits-on-disks
+    kind: other promise
+    text: >-
+      A move drops `memory.high`, `memory.min`, `memory.zswap.max` and `io.max` if they were set on the container's cgroup, as by `systemctl set-property`.
+    stock: [move-drops-memory-high-and-limits-on-disks]
+  - name: starved-client-stays-collapsed
+    kind: other promise
+    text: >-
+      An agent whose tasks call many others collapses when it is short of CPU, and recovers late. Requests then wait for tens of seconds. Nothing is lost. Leave such hosts spare CPU.
+    scripts: [starved-client-stays-collapsed]
+  - name: pool-resumes-slowly-after-a-cut
+    kind: other promise
+    text: >-
+      After a cut, thousands of connections between two tasks take up to 9 s to resume.
+    scripts: [pool-resumes-slowly-after-a-cut, distant-pool-resumes-slowly-after-a-cut]
+  - name: move-resets-a-busy-servers-new-connections
+    kind: other promise
+    text: >-
+      If a client moves, or its agent restarts, while its server's accept queue is full, its new connections are reset.
+    scripts: [move-resets-a-busy-servers-new-connections, restart-resets-a-busy-servers-new-connections]
+  - name: podman-log-rotation-aborts-a-move
+    kind: other promise
+    text: >-
+      A move aborts if conmon rotates the container's log meanwhile, as under `--log-opt max-size`.
+    scripts: [podman-log-rotation-aborts-a-move]
+  - name: drain-sends-every-twin-to-a-node-with-another-image
+    kind: other promise
+    text: >-
+      Every try of a pod's move can go to the same node, though that has another image and cannot take it. Cordon that node.
+    scripts: [drain-sends-every-twin-to-a-node-with-another-image]
+  - name: dead-nodes-pods-stay-lost-tasks
+    kind: other promise
+    text: >-
+      The pods of a dead node stay as lost tasks after its Node is deleted, and can block a drain. Delete those tasks.
+    scripts: [dead-nodes-pods-stay-lost-tasks, dead-nodes-pod-blocks-a-drain]
+  - name: freeze-outlasts-its-forecast
+    kind: other promise
+    text: >-
+      A freeze can last 3 to 20 s where its forecast was under 100 ms. That takes thousands of zombies or watches, large deleted files or send queues, a child that starts during the copy, or a file that is rewritten faster than the link. Set `--max-stall`.
+    scripts: [zombies-freeze-a-container-far-beyond-its-forecast, child-born-in-the-copy-freezes-its-task-for-seconds, deleted-files-freeze-nginx-far-beyond-its-forecast, full-send-queues-freeze-nginx-far-beyond-its-forecast, file-writer-freezes-far-beyond-its-forecast, fast-writer-of-files-is-frozen-for-its-whole-file, many-watches-freeze-a-container-far-beyond-its-forecast]
+  - name: background-fsync-freezes-a-container-for-seconds
+    kind: other promise
+    text: >-
+      A thread in a long `fsync` keeps its whole task frozen until the call ends, even past `--max-stall`.
+    scripts: [background-fsync-freezes-a-container-for-seconds, max-stall-waits-for-an-fsync]
+  - name: ordinary-tasks-get-no-standby
+    kind: other promise
+    text: >-
+      A dry run names the standby for some tasks that it gives up in the freeze, twice, and leaves to CRIU. Among them are Squid, Git as it receives a pack, Python's shared arrays, a shell that redirects its output, workers near a limit on processes, sockets with `TCP_NOTSENT_LOWAT`, and a memfd that goes to a newer kernel.
+    scripts: [python-shared-array-gets-no-standby, workers-over-half-a-pids-limit-get-no-standby, shell-that-redirects-its-output-gets-no-standby, squid-gets-no-standby, git-that-receives-a-pack-gets-no-standby, unsent-low-water-mark-costs-a-server-its-standby]
+    stock: [memfd-gets-no-standby-on-a-newer-kernel]
+  - name: dry-run-passes-what-freezes-in-vain
+    kind: other promise
+    text: >-
+      A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, forked workers in swap, or a file on NFS that is deleted or closed to root. Move those cold.
+    scripts: [old-signal-frame-keeps-a-waiting-task-from-moving]
+    stock: [forked-workers-in-swap-are-refused-a-live-move, squashed-root-keeps-a-file-on-nfs-from-moving, dry-run-misses-a-deleted-file-on-nfs]
+  - name: spot-notice-aborts-a-queued-drain
+    kind: other promise
+    text: >-
+      A queued drain is aborted at its turn if one of its hosts is then being drained under a deadline. Start it again.
+    scripts: [spot-notice-aborts-a-queued-drain, deadline-on-one-host-ends-its-racks-queued-drain]
+  - name: one-large-round-throttles-a-quiet-task
+    kind: other promise
+    text: >-
+      One large round of a copy throttles a task until its freeze, even if it then writes nothing.
+    scripts: [one-large-round-throttles-a-quiet-task]
+  - name: busiest-task-leaves-last
+    kind: other promise
+    text: >-
+      Only their sizes order a host's moves, so the busiest task can leave an overloaded host last.
+    scripts: [busiest-task-leaves-last]
+  - name: default-stall-refuses-a-family
+    kind: other promise
+    text: >-
+      A program of some 150 processes is refused a live move for its forecast. Pass `--max-stall none`.
+    scripts: [holds-ordinary-tasks-move]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

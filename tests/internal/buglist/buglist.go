@@ -22,6 +22,7 @@ type Bug struct {
 	Kind    string   `yaml:"kind"`
 	Text    string   `yaml:"text"`
 	Scripts []string `yaml:"scripts"`
+	Stock   []string `yaml:"stock"` // files of tests/stock/open, which need stock hosts
 	Tests   []Test   `yaml:"tests"`
 }
 
