@@ -48,7 +48,7 @@ func TestMistakesAboutContainersAreNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, c := range [][3]string{
-		{"tasks: 100", "tasks: 99", "100 containers"}, {"10Gbit", "10GB", "want a rate"}, {"8GiB", "8", "want a size"}, {"8GiB", "0,8GiB", "want a size"},
+		{"tasks: 100", "tasks: 99", "100 containers"}, {"10Gbit", "10GB", "want a rate"}, {"8GiB", "8", "want a size"}, {"8GiB", `"0,8GiB"`, "want a size"},
 		{"name: jvm", "name: ../jvm", "small letters"}, {"name: jvm", "name: node", "already"}, {"then: kill", "then: reuse", "one event"},
 		{"traffic: {zipf: 1.0}", "network: {loss: 0.1}", "of network only delay"}, {"program: jvm", "program: sh", "want"},
 		{"traffic: {zipf: 1.0}", "moves: {state: 1}", "no moves"}, {"events:", "events:\n  - {at: 1s, drain: {rack: 0}}", "one event"},
