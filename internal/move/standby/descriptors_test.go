@@ -46,6 +46,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "removed-semaphores", user: nobody},
 		{kind: "spent-watch-on-a-listener", user: nobody},
 		{kind: "masters-files", user: root},
+		{kind: "overfull-pipe", user: nobody},
 		{kind: "fifos", user: nobody},
 		{kind: "reopened-streams", user: root},
 		{kind: "nameless-files", user: nobody},

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/splice"
 )
 
 type pipeRecord struct {
@@ -78,30 +80,9 @@ func (p *pipeEnd) peekAsNextReader(writer int) error {
 // hasSameEvents is false of an end that writes, since the copy's data may be packed more closely than the source's.
 func (p *pipeEnd) hasSameEvents() bool { return p.reads }
 
-// peek copies what waits, and leaves it there.
-func (p *pipeEnd) peek(own int) error {
-	size, err := unix.IoctlGetInt(own, unix.TIOCINQ)
-	if err != nil || size == 0 {
-		return os.NewSyscallError("ioctl", err)
-	}
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
-		return os.NewSyscallError("pipe2", err)
-	}
-	defer closeDescriptor(ends[0])
-	defer closeDescriptor(ends[1])
-	if _, err := unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, p.Size); err != nil {
-		return os.NewSyscallError("fcntl", err)
-	}
-	if _, err := unix.Tee(own, ends[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
-		return os.NewSyscallError("tee", err)
-	}
-	p.Data = make([]byte, size)
-	n, err := unix.Read(ends[0], p.Data)
-	if err == nil && n != size {
-		return refuse("only %d of a pipe's %d bytes can be read at once", n, size)
-	}
-	return os.NewSyscallError("read", err)
+func (p *pipeEnd) peek(own int) (err error) {
+	p.Data, err = splice.Peek(own)
+	return err
 }
 
 // A pipeIndex has the descriptors of each pipe's open files, in rising order.
@@ -165,9 +146,5 @@ func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
 	if waiting != 0 {
 		return refuse("descriptor %d is a FIFO that has other data here", d.FD)
 	}
-	n, err := unix.Write(own, p.Data)
-	if err != nil || n != len(p.Data) {
-		return refuse("a pipe took %d of its %d bytes: %v", n, len(p.Data), err)
-	}
-	return nil
+	return splice.Fill(own, p.Data)
 }

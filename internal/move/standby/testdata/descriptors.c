@@ -533,6 +533,25 @@ static void fifo_between_readers(void) {
 	}
 }
 
+// A splice from a socket leaves more in a pipe than its size. If memory is fragmented, the pipe only fills sooner.
+static void overfull_pipe(void) {
+	enum { part = 32768 };
+	static int sent[16 * part / sizeof(int)], got[16 * part / sizeof(int)];
+	int ends[2], pair[2];
+	CHECK(!pipe2(ends, O_NONBLOCK) && fcntl(ends[0], F_SETPIPE_SZ, 65536) == 65536 && !socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+	for (int i = 0; i < sizeof sent / sizeof(int); i++) sent[i] = i;
+	for (;;) {
+		long size = 0, taken = part;
+		for (; size < 4 * part && taken == part; size += taken) {
+			CHECK(write(pair[1], (char *)sent + size, part) == part);
+			if ((taken = splice(pair[0], 0, ends[1], 0, part, SPLICE_F_NONBLOCK)) < 0) taken = 0;
+		}
+		recv(pair[0], got, part, MSG_DONTWAIT);
+		await_question();
+		CHECK(read(ends[0], got, sizeof got) == size && !memcmp(got, sent, size) && fcntl(ends[0], F_GETPIPE_SZ) == 65536);
+	}
+}
+
 static void reopened_streams(void) {
 	int output = open("/dev/stdout", O_WRONLY | O_APPEND | O_CREAT, 0600), errors = open("/dev/stderr", O_WRONLY | O_APPEND);
 	struct stat one, other;
@@ -693,6 +712,7 @@ int main(int argc, char **argv) {
 	KIND(ring);
 	KIND(file_ring);
 	KIND(fifo_between_readers);
+	KIND(overfull_pipe);
 	KIND(daemons_streams);
 	KIND(removed_semaphores);
 	KIND(spent_watch_on_a_listener);

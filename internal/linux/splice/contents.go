@@ -1,0 +1,93 @@
+package splice
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A pipe's size counts its buffers as pages. But a splice from a socket leaves buffers of up to 32 KiB, so a proxy's pipe may
+// hold eight times its size. This file copies the contents of any pipe.
+
+// largestBuffer is the most that a socket keeps in one piece: PAGE_ALLOC_COSTLY_ORDER of pages of 4 KiB.
+const largestBuffer = 32 << 10
+
+// ErrNoRoom says that a pipe could not be given all its contents, as when memory is too fragmented for large buffers.
+var ErrNoRoom = errors.New("a pipe has no room for the data that it held")
+
+// Peek returns all that waits in a pipe, and leaves it there. It takes an end that reads.
+func Peek(pipe int) ([]byte, error) {
+	unread, err := unix.IoctlGetInt(pipe, unix.TIOCINQ)
+	if err != nil || unread == 0 {
+		return nil, os.NewSyscallError("ioctl", err)
+	}
+	size, err := unix.FcntlInt(uintptr(pipe), unix.F_GETPIPE_SZ, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, os.NewSyscallError("pipe2", err)
+	}
+	defer closeBoth(ends)
+	if _, err := unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, size); err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	if _, err := unix.Tee(pipe, ends[1], unread, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, os.NewSyscallError("tee", err)
+	}
+	data := make([]byte, unread)
+	n, err := unix.Read(ends[0], data)
+	if err == nil && n != unread {
+		return nil, fmt.Errorf("only %d of a pipe's %d bytes can be read at once", n, unread)
+	}
+	return data, os.NewSyscallError("read", err)
+}
+
+// Fill gives an empty pipe its contents, and keeps its size. It takes an end that writes, and has O_NONBLOCK.
+func Fill(pipe int, data []byte) error {
+	size, err := unix.FcntlInt(uintptr(pipe), unix.F_GETPIPE_SZ, 0)
+	if err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	if len(data) > size {
+		return fillFromSocket(pipe, data)
+	}
+	n, err := unix.Write(pipe, data)
+	if err == nil && n < len(data) {
+		return ErrNoRoom
+	}
+	return os.NewSyscallError("write", err)
+}
+
+func fillFromSocket(pipe int, data []byte) error {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return os.NewSyscallError("socketpair", err)
+	}
+	defer closeBoth(ends)
+	// A socket divides a write that is over half of its buffer.
+	if err := unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*largestBuffer); err != nil {
+		return os.NewSyscallError("setsockopt", err)
+	}
+	padded := make([]byte, largestBuffer)
+	for part := range slices.Chunk(data, largestBuffer) {
+		copy(padded, part) // A shorter write would be kept in several pieces.
+		if _, err := unix.Write(ends[1], padded); err != nil {
+			return os.NewSyscallError("write", err)
+		}
+		n, err := unix.Splice(ends[0], nil, pipe, nil, len(part), unix.SPLICE_F_NONBLOCK)
+		if errors.Is(err, unix.EAGAIN) || err == nil && int(n) < len(part) {
+			return ErrNoRoom
+		}
+		if err != nil {
+			return os.NewSyscallError("splice", err)
+		}
+	}
+	return nil
+}
+
+func closeBoth(ends [2]int) { _, _ = unix.Close(ends[0]), unix.Close(ends[1]) }
