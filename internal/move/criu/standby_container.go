@@ -279,6 +279,10 @@ func (a *arrivingContainer) arrange(s surroundings) (err error) {
 }
 
 func (a *arrivingContainer) hold() error {
+	// The files have arrived. To mirror a rename, their carrier may have removed a directory that had a mount below it.
+	if err := a.surroundings.checkMounts(); err != nil {
+		return fmt.Errorf("at the target, %w", err)
+	}
 	if a.charger.owed {
 		if err := a.container.charge(context.Background(), a.member, a.root, true); err != nil {
 			return err

@@ -59,6 +59,8 @@ type surroundingsReader struct {
 	// own has the flags of the namespaces that are not the machine's.
 	own    int
 	mounts *os.File
+	// points are where the mounts were at first.
+	points []string
 	queues *os.File // their directory, unless the machine's
 	fixed  []string
 	// tops has a copy of each tmpfs that shows what other mounts hide.
@@ -96,6 +98,7 @@ func openSurroundings(pid int, binds []string, isLarge func(m *mountinfo.Info, p
 	if err != nil {
 		return nil, err
 	}
+	r.points = pointsOf(mounts)
 	if err := r.inside(0, r.noteIPC); err != nil {
 		return nil, err
 	}
@@ -191,14 +194,39 @@ func (r *surroundingsReader) openTmpfs(m *mountinfo.Info, all []*mountinfo.Info,
 	return err
 }
 
-// read returns what has changed since the last call.
-func (r *surroundingsReader) read() (changed surroundings, err error) {
+func pointsOf(mounts []*mountinfo.Info) (all []string) {
+	for _, m := range mounts {
+		all = append(all, m.Mountpoint)
+	}
+	return all
+}
+
+var errMountsChanged = errors.New("the container's mounts changed during the move")
+
+// checkMounts fails if they are not as they were at first. The rename of a directory moves the mounts below it, and the kernel
+// announces no change, so the table is read again.
+func (r *surroundingsReader) checkMounts() error {
 	events, err := poll(int(r.mounts.Fd()), unix.POLLPRI)
 	if err != nil {
-		return changed, err
+		return err
 	}
 	if events&unix.POLLPRI != 0 {
-		return changed, errors.New("the container's mounts changed during the move")
+		return errMountsChanged
+	}
+	if _, err := r.mounts.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	mounts, err := mountinfo.GetMountsFromReader(r.mounts, nil)
+	if err == nil && !slices.Equal(pointsOf(mounts), r.points) {
+		return errMountsChanged
+	}
+	return err
+}
+
+// read returns what has changed since the last call.
+func (r *surroundingsReader) read() (changed surroundings, err error) {
+	if err := r.checkMounts(); err != nil {
+		return changed, err
 	}
 	now := surroundings{Fixed: r.fixed, Tmpfs: map[string]node{}}
 	if err := r.inside(0, func() error { return r.readInside(&now) }); err != nil {

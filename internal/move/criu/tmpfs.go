@@ -281,6 +281,9 @@ func (n node) fill(path string) error {
 			return err
 		}
 	}
+	if err := n.removeOtherAttributes(path); err != nil {
+		return err
+	}
 	if err := unix.Lchown(path, int(n.UID), int(n.GID)); err != nil {
 		return err
 	}
@@ -295,4 +298,23 @@ func (n node) fill(path string) error {
 		}
 	}
 	return unix.UtimesNanoAt(unix.AT_FDCWD, path, n.Times, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// removeOtherAttributes takes from a file those that its source lacks, such as an ACL that it has inherited here. It leaves a
+// label, which is the target's policy's to give.
+func (n node) removeOtherAttributes(path string) error {
+	has, err := readAttributes(path, new(int64))
+	if err != nil {
+		return err
+	}
+	for _, a := range has {
+		isWanted := slices.ContainsFunc(n.Attributes, func(wanted [2][]byte) bool { return bytes.Equal(wanted[0], a[0]) })
+		if isWanted || string(a[0]) == "security.selinux" {
+			continue
+		}
+		if err := unix.Lremovexattr(path, string(a[0])); err != nil {
+			return os.NewSyscallError("removexattr", err)
+		}
+	}
+	return nil
 }

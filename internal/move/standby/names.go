@@ -55,7 +55,11 @@ func readAttributes(link string, status *unix.Stat_t) (attributes, error) {
 	return attributes{status.Mode &^ unix.S_IFMT, status.Uid, status.Gid, [2]unix.Timespec{status.Atim, status.Mtim}}, nil
 }
 
+// set also removes any ACL that the new file has inherited from its directory, since the source's has none.
 func (a *attributes) set(link string) error {
+	if err := unix.Removexattr(link, "system.posix_acl_access"); err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.ENOTSUP) {
+		return os.NewSyscallError("removexattr", err)
+	}
 	if err := unix.Chown(link, int(a.User), int(a.Group)); err != nil {
 		return os.NewSyscallError("chown", err)
 	}
