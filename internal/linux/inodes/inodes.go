@@ -2,7 +2,7 @@
 // exact answer. A search of /proc costs time for every process of the machine, and misses a mapping that moves meanwhile.
 //
 // [Of] gives the counts of one file. [HeldBy] gives some processes' part in them, and so tells whether another has any.
-// Both need CAP_BPF, CAP_PERFMON and a kernel with BTF.
+// [DebtsOf] and [DebtsIn] give what the kernel still owes an open file. All need CAP_BPF, CAP_PERFMON and a kernel with BTF.
 package inodes
 
 import (
@@ -97,6 +97,8 @@ func Load() {
 	_, _ = loadCounter()
 	_, _ = loadLister()
 	_, _ = loadSieve()
+	_, _ = loadDebtReader()
+	_, _ = loadDebtLister()
 }
 
 // ask takes a descriptor of the caller's.

@@ -37,52 +37,70 @@ type check struct {
 	trees   func([]Tree) error
 	network func(*Pipeline, mover.Task) error
 	remedy  string
+	// covered says why a check of a running task is not repeated in a standby's freeze. A task may change at any time until then.
+	covered cover
 }
+
+// A cover is what takes the place of a check in a standby's freeze.
+type cover uint8
+
+const (
+	uncovered cover = iota
+	// byWitness: package kernelstate finds the state, and the standby refuses the task.
+	byWitness
+	// byKind: a kind of package standby carries or refuses the state.
+	byKind
+	// byPipeline: the stop, or the reading of the surroundings or the outskirts, makes the same check.
+	byPipeline
+	// harmless: only CRIU would lose the state, only a program has it, or it cannot change.
+	harmless
+)
 
 // checks has all that hold for every workload. What lasts is looked for before the freeze, and again in it. What passes
 // by itself, such as an unread event, is looked for only in the freeze.
 var checks = []check{
-	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere"},
+	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere", covered: byKind},
 	{at: beforeCRIU, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
 	{at: beforeCRIU, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
-	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
-	{at: running, tree: func(Tree) error { return checkArchitecture(runtime.GOARCH) }, remedy: "move it cold"},
+	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere", covered: byWitness},
+	{at: running, tree: func(Tree) error { return checkArchitecture(runtime.GOARCH) }, remedy: "move it cold", covered: harmless},
 	{at: paused, tree: checkProcessorState},
-	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere"},
-	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere"},
-	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
-	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
-	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
-	{at: running, tree: checkOwnAddressSpacesSoon}, // and again by the brake
-	{at: running, tree: confirmed(checkStaysShared), remedy: "move it cold"},
-	{at: running, tree: checkNoJavaChild(briefChild)},
+	{at: running, tree: confirmed(checkKeys), remedy: "stop it and start it elsewhere", covered: byWitness},
+	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere", covered: harmless},
+	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it", covered: byWitness},
+	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file", covered: byKind},
+	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that", covered: byWitness},
+	{at: running, tree: checkOwnAddressSpacesSoon, covered: byWitness}, // and again by the brake
+	{at: running, tree: confirmed(checkStaysShared), remedy: "move it cold", covered: byKind},
+	{at: running, tree: checkNoJavaChild(briefChild), covered: byPipeline},
 	{at: beforeCRIU, tree: confirmed(checkRings), remedy: "close it"},
 	{at: held, tree: checkStoppedRings},
+	{at: running | dumping | standing, tree: checkNoDebts},
 	// The dump itself looks for these five again.
-	{at: running, tree: checkDeletedFiles},
-	{at: running, tree: checkDescriptors, remedy: "close it"},
+	{at: running, tree: checkDeletedFiles, covered: byKind},
+	{at: running, tree: checkDescriptors, remedy: "close it", covered: byWitness},
 	{at: running, tree: func(t Tree) error {
 		_, err := findServices(t)
 		return err
-	}, remedy: "close it"},
-	{at: running, tree: checkInputRead},
-	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
-	{at: running | dumping, tree: checkUnnamedUnmapped, remedy: "link or unmap it, or make it with O_EXCL"},
-	{at: running | dumping, tree: checkGainsNoRights, remedy: "close it"},
-	{at: running, tree: checkDatabases},
-	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
-	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
-	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
-	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
+	}, remedy: "close it", covered: byKind},
+	{at: running, tree: checkInputRead, covered: harmless},
+	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground", covered: harmless},
+	{at: running | dumping, tree: checkUnnamedUnmapped, remedy: "link or unmap it, or make it with O_EXCL", covered: byKind},
+	{at: running | dumping, tree: checkGainsNoRights, remedy: "close it", covered: byWitness},
+	{at: running, tree: checkDatabases, covered: byPipeline},
+	{at: running | held, tree: checkNoLease, remedy: "give up the lease", covered: byKind},
+	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried", covered: harmless},
+	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue", covered: harmless},
+	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue", covered: byPipeline},
 	{at: running | dumping | standing, tree: ofContainer(checkMachinesSystemV), remedy: "give it an IPC namespace of its own"},
-	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name"},
+	{at: running | dumping, trees: checkNoSharedGhost, remedy: "keep its name", covered: byKind},
 	{at: running | dumping | standing, trees: checkNoSharedFile, remedy: "close it in all but one"},
 	{at: dumping, trees: checkSharedPipesEmpty},
 	{at: running, trees: func(trees []Tree) error { // and again in the pause
 		_, err := systemVGuests(trees)
 		return err
-	}},
-	{at: running, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
+	}, covered: byPipeline},
+	{at: running, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT", covered: byKind},
 	{at: paused, tree: ofContainer(checkAllRan), remedy: "send it SIGCONT"},
 	{at: running, network: func(p *Pipeline, t mover.Task) error { // and again as they are sent
 		rules, err := readRules(t.ID, !p.inside)
@@ -90,8 +108,8 @@ var checks = []check{
 			return checkLoopbackOpen()
 		}
 		return err
-	}, remedy: "remove it"},
-	{at: running | dumping, tree: ofContainer(checkOutlivesParent)},
+	}, remedy: "remove it", covered: byPipeline},
+	{at: running | dumping, tree: ofContainer(checkOutlivesParent), covered: harmless},
 	{at: running | dumping | standing, network: func(p *Pipeline, _ mover.Task) error {
 		if p.inside { // so it has no other interface
 			return nil

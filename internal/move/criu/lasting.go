@@ -30,8 +30,8 @@ func checkDescriptors(tree Tree) error {
 			return d.borrow(found.checkSocket)
 		case strings.HasPrefix(d.name, "/dev/tty"), d.name == "/dev/console":
 			return d.borrow(checkNoTerminal)
-		case strings.HasPrefix(d.name, "/") && isDirectory(d.link()):
-			return d.borrow(checkNoNotify)
+		case strings.HasPrefix(d.name, "/"):
+			return checkKernelFile(d)
 		}
 		return nil
 	})

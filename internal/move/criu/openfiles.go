@@ -35,8 +35,11 @@ func readOpenFiles(tree Tree, view *hiddenView) (all []openFile, err error) {
 			moving := func(place int64) error {
 				return tree.brake.note(brakeNote{PID: d.pid, Places: []usedPlace{{d.number, place}}})
 			}
-			err = d.borrow(func(fd int) error { return errors.Join(checkNoNotify(fd), f.readUnlisted(fd, moving)) })
+			err = d.borrow(func(fd int) error { return f.readUnlisted(fd, moving) })
 		} else if strings.HasPrefix(d.name, "/") {
+			if err := checkKernelFile(d); err != nil {
+				return err
+			}
 			f.Advice, err = view.of(d.pid).File(d.number).Advice()
 		}
 		if f.Unlisted != nil || f.Watched != nil || f.Advice != nil {

@@ -64,11 +64,3 @@ func checkCodeReadable(tree Tree) error {
 		return err
 	})
 }
-
-// checkNoNotify fails for a directory that has an owner, which only F_NOTIFY has a use for.
-func checkNoNotify(fd int) error {
-	if owner, err := unix.FcntlInt(uintptr(fd), unix.F_GETOWN, 0); err == nil && owner != 0 { // which fails with O_PATH
-		return errors.New("a directory is watched with F_NOTIFY, which cannot be carried")
-	}
-	return nil
-}

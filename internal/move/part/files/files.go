@@ -86,7 +86,7 @@ func (o *Obstacle) Error() string { return o.Reason + "; " + o.Remedy }
 
 // EvenCold reports whether it outlasts the task's processes.
 func (o *Obstacle) EvenCold() bool {
-	return o.Remedy != remedyUnwatch && o.Remedy != remedyUnlock && o.Remedy != remedyReload
+	return o.Remedy != remedyUnwatch && o.Remedy != remedyUnlock && o.Remedy != remedyReload && o.Remedy != remedySync
 }
 
 func obstacle(remedy, format string, args ...any) *Obstacle {

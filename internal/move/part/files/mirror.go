@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/inodes"
 )
 
 // A name is an entry that a round mirrors.
@@ -292,6 +294,21 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 		put(message{op: opClose, flags: flagIf(whole, flagReserved), offset: uint64(c.contents()), data: c.reserved.pack()})
 	}
 	p.files[n.key()] = c
+	if err != nil || p.task.Cold || n.channel.inMemory {
+		return err
+	}
+	return checkWritten(f, s.path)
+}
+
+const remedySync = "have the task sync the file, or move it cold"
+
+// checkWritten follows the reading of a file. If the disk has failed a write that nobody has heard of, the read may have given older
+// contents, and the task's fsync on the target would confirm those. The task need not have the file open.
+func checkWritten(f *os.File, path string) error {
+	owed, err := inodes.DebtsOf(int(f.Fd()))
+	if owed.FailedWrite != 0 {
+		return obstacle(remedySync, "the disk has failed to write %s (%v), and the task would never learn of that after a move", path, owed.FailedWrite)
+	}
 	return err
 }
 
