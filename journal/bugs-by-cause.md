@@ -81,6 +81,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [The recovery after a power cut still guessed whose a file was](bugs/recovery-guessed-whose-contents.md)
 - [An agent whose name and address both changed left its old programs running](bugs/renamed-and-readdressed-agent-leaves-programs.md)
 - [An old container's DEL deleted a newer container's task](bugs/repeated-del-kills-a-newer-container.md)
+- [A restore freed the budget of drained hosts](bugs/restore-frees-the-budget.md)
 - [A revocation followed only one link between hosts and certificates](bugs/revocation-followed-one-link.md)
 - [Revocations and joins went by an address, a flag or a file](bugs/revocation-hit-the-wrong-machine.md)
 - [The store did not know which certificate a host had](bugs/revocation-misses-a-certificate-from-before-the-finish.md)
@@ -130,6 +131,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A dry run passed tasks that their target then refused](bugs/dry-run-checks-less-than-a-move.md)
 - [A dry run counts one disk as two](bugs/dry-run-counts-one-disk-as-two.md)
 - [A dry run gave one path to two tasks](bugs/dry-run-gives-one-path-to-two-tasks.md)
+- [A dry run missed the deadline, and kept checkpoints](bugs/dry-run-misses-deadlines-and-checkpoints.md)
 - [A dry run overfilled a second disk](bugs/dry-run-overfills-a-second-disk.md)
 - [A dry run used up its request id](bugs/dry-run-uses-up-its-request-id.md)
 - [`--end-peerings` did nothing on an open store](bugs/end-peerings-does-nothing-on-an-open-store.md)
@@ -163,6 +165,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
 - [Pods reached other tenants' pods through `eth1`](bugs/pods-cross-tenants-on-eth1.md)
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
+- [A queued drain was judged by other rules than a new one](bugs/queued-drain-had-other-rules.md)
 - [A quiet watch fell out of range, or stayed silent for ever](bugs/quiet-watch-falls-out-of-range.md)
 - [Datagrams that a full socket dropped were not counted](bugs/receive-overflow-uncounted.md)
 - [Final refusals that the log never saw, and calls without a term](bugs/refusals-that-the-log-never-saw.md)
@@ -788,4 +791,10 @@ The entry collects unrelated bugs, or its cause was never traced.
 These entries have no line in the list of labels.
 
 - [A timeout of `resume` ended a sound task](bugs/a-timeout-of-resume-ends-a-sound-task.md)
+- [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
 - [An agent panicked when its lane's registry was full](bugs/full-registry-crashes-an-agent.md)
+- [A standby that was made afresh abandoned a robust mutex](bugs/killed-standby-abandons-a-mutex.md)
+- [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
+- [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
+- [A standby kept pages of a file's mapping that its task had dropped](bugs/standby-keeps-dropped-pages-of-a-file.md)
+- [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)

@@ -46,9 +46,7 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 	}
 	tasks, err := dryrun.Run(ctx, preview, s.checkHost)
 	res.Result, res.Obstacles = result(state.Outcome{Status: state.Committed}), append(res.Obstacles, gateways...)
-	if preview.Wait != "" {
-		res.Obstacles = append(res.Obstacles, preview.Wait)
-	}
+	res.Obstacles = append(res.Obstacles, preview.Waits...)
 	res.CanFinish = len(res.Obstacles) == 0
 	for _, f := range tasks {
 		res.CanFinish = res.CanFinish && f.Method != dryrun.Blocked

@@ -164,6 +164,7 @@ dry-run-checks-less-than-a-move: missed-case
 dry-run-counts-one-disk-as-two: missed-case
 dry-run-gives-one-path-to-two-tasks: missed-case
 dry-run-misses-a-database-that-0-5-has-split: releases
+dry-run-misses-deadlines-and-checkpoints: missed-case
 dry-run-overfills-a-second-disk: missed-case
 dry-run-uses-up-its-request-id: missed-case
 dump-marks-a-queue-as-sent: platform
@@ -452,6 +453,7 @@ programs-of-0-5-kept-its-losses: releases
 projected-volume-is-swapped-in-silence: not-carried
 promise-excused-too-much: test
 pull-syncs-every-file-system: guess
+queued-drain-had-other-rules: missed-case
 quick-restores: lost-history
 quiet-watch-falls-out-of-range: missed-case
 reachable-host-is-called-unreachable: guess
@@ -501,6 +503,7 @@ restore-admits-a-revoked-machine-until-a-receipt: lost-history
 restore-closes-a-new-listener: lost-history
 restore-drill-takes-the-fleet: lost-history
 restore-drops-a-racks-cordon: lost-history
+restore-frees-the-budget: guess
 restore-in-mid-upgrade-strands-hosts: releases
 restore-keeps-a-drained-host-from-a-new-address: lost-history
 restore-keeps-a-stale-reason: lost-history

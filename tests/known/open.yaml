@@ -332,26 +332,11 @@ bugs:
     text: >-
       A container of a moved Podman pod that is restarted gets an empty `/dev/shm` of its own, and the host's uptime. Restart the whole pod.
     scripts: [restarted-sidecar-loses-its-pods-shared-memory, restarted-sidecar-has-another-clock]
-  - name: dry-run-ignores-the-deadline
-    kind: wrong answer
-    text: >-
-      A dry run ignores `--deadline`, so it calls a task `live` that the drain restarts at once.
-    scripts: [dry-run-ignores-the-deadline]
-  - name: dry-run-misses-a-kept-checkpoint
-    kind: wrong answer
-    text: >-
-      A dry run misses a lost task's checkpoint that a host keeps, for which the drain waits.
-    scripts: [dry-run-misses-a-kept-checkpoint]
   - name: agents-restart-hides-a-long-freeze
     kind: wrong answer
     text: >-
       A freeze is reported as too short if an agent restarts during it, or if the release is slow to reach the target.
     scripts: [agents-restart-hides-a-long-freeze, late-release-hides-a-long-freeze]
-  - name: restore-forgets-the-hosts-that-are-out
-    kind: wrong answer
-    text: >-
-      After a restore, drained hosts no longer count against the budget of hosts.
-    scripts: [restore-forgets-the-hosts-that-are-out, restore-frees-the-budget-of-drained-hosts]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -424,11 +409,6 @@ bugs:
     text: >-
       A copy starts again whenever its link stalls for 0.7 s, so over such a link a large task never moves.
     scripts: [short-stalls-restart-a-copy-for-ever]
-  - name: grown-rack-blocks-the-queue-of-drains
-    kind: crash or hang
-    text: >-
-      A queued drain whose rack grows beyond the budget, or whose tasks have nowhere to go, holds up all later drains. Cancel it.
-    scripts: [grown-rack-blocks-the-queue-of-drains, queued-drain-takes-a-host-whose-tasks-have-nowhere-to-go]
   - name: pin-stops-a-sound-majority
     kind: crash or hang
     text: >-
@@ -733,11 +713,6 @@ bugs:
       A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, forked workers in swap, or a file on NFS that is deleted or closed to root. Move those cold.
     scripts: [old-signal-frame-keeps-a-waiting-task-from-moving]
     stock: [forked-workers-in-swap-are-refused-a-live-move, squashed-root-keeps-a-file-on-nfs-from-moving, dry-run-misses-a-deleted-file-on-nfs]
-  - name: spot-notice-aborts-a-queued-drain
-    kind: other promise
-    text: >-
-      A queued drain is aborted at its turn if one of its hosts is then being drained under a deadline. Start it again.
-    scripts: [spot-notice-aborts-a-queued-drain, deadline-on-one-host-ends-its-racks-queued-drain]
   - name: one-large-round-throttles-a-quiet-task
     kind: other promise
     text: >-

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -145,12 +146,24 @@ func (r *drainer) timeLeft(now time.Time) time.Duration {
 }
 
 func (r *drainer) outOfTime(now time.Time, s *source, a *assessed) bool {
-	left, cold := r.timeLeft(now), a.StopTimeout+s.copyTime
-	if r.drain.Deadline == 0 || !a.Cold.Possible() || left > cold+coldSlack {
+	if r.drain.Deadline == 0 || !MustGoCold(&a.Assessment, s.copyTime, r.timeLeft(now)) {
 		return false
 	}
 	// A cold move sends the files again, so on a slow link live moves that are far enough along do better.
 	return a.hurried || s.liveTime == 0 || s.liveTime > s.copyTime
+}
+
+// MustGoCold reports whether the time that is left only covers a task's cold move. Its host's files take copyTime.
+func MustGoCold(a *wire.Assessment, copyTime, left time.Duration) bool {
+	return a.Cold.Possible() && left <= a.StopTimeout+copyTime+coldSlack
+}
+
+// CopyRate returns the bytes a second that a deadline expects of a host, given its share of the drain's bandwidth or zero.
+func CopyRate(share uint64) float64 { return float64(min(cmp.Or(share, coldRate), coldRate)) }
+
+// CopyTime returns how long so many bytes take at a rate.
+func CopyTime(bytes, rate float64) time.Duration {
+	return time.Duration(min(bytes/rate*float64(time.Second), math.MaxInt64/2))
 }
 
 // timeCopies works out how long a host's tasks would take to send.
@@ -160,18 +173,12 @@ func (r *drainer) timeCopies(now time.Time, s *source, tasks []addr.ID) {
 	for _, task := range tasks {
 		files, live = files+float64(r.known(task).Size.Disk), live+float64(r.copyOf(room, task).Left)
 	}
-	rate := float64(coldRate)
+	rate := CopyRate(r.bandwidth(now, s.host))
 	if measured, ok := room.speed.rate(); ok {
 		rate = min(rate, measured)
 	}
-	if share := r.bandwidth(now, s.host); share > 0 {
-		rate = min(rate, float64(share))
-	}
-	timeFor := func(bytes float64) time.Duration {
-		return time.Duration(min(bytes/rate*float64(time.Second), math.MaxInt64/2))
-	}
-	if s.copyTime, s.liveTime = timeFor(files), 0; rate < coldRate && room.speed.flows(now) {
-		s.liveTime = max(timeFor(live), 1)
+	if s.copyTime, s.liveTime = CopyTime(files, rate), 0; rate < coldRate && room.speed.flows(now) {
+		s.liveTime = max(CopyTime(live, rate), 1)
 	}
 }
 

@@ -116,3 +116,42 @@ func TestADrainBeyondTheBudgetWaitsItsTurnAndSaysWhy(t *testing.T) {
 	large.ends(state.Committed)
 	small.ends(state.Committed)
 }
+
+// queueBehindADrain spends a budget of two on rack 0, and queues a drain of rack 1 and then one of h4.
+func queueBehindADrain(r *rig, op state.StartDrain) (second, third *watchedDrain) {
+	r.do(&state.SetHostBudget{Hosts: 2})
+	r.drainOf(state.StartDrain{Selection: rack(0)}).finish(0)
+	op.Selection = rack(1)
+	return r.drainOf(op), r.drainOf(state.StartDrain{Selection: hosts("h4")})
+}
+
+func TestAQueuedDrainThatCouldNeverEndLetsTheNextBegin(t *testing.T) {
+	for name, extra := range map[string]state.RegisterHost{
+		"its rack has outgrown the budget": {Name: "new", Rack: "r1", Locator: 5000, Kinds: []string{kind}},
+		"a task has nowhere to go":         {Name: "h2", Rack: "r1", Locator: 1002, Kinds: []string{"rare"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 10, 2)
+			if h := r.m.HostNamed(extra.Name); h != nil {
+				extra.Previous = h.Incarnation
+			}
+			second, third := queueBehindADrain(r, state.StartDrain{})
+			r.do(&extra)
+			r.do(&state.Create{Groups: []state.Group{{Kind: extra.Kinds[0], Count: 1, Host: extra.Name}}})
+			r.do(&state.Cordon{Selection: rack(0), Undo: true})
+			second.ends(state.Aborted)
+			third.ends(state.Committed)
+		})
+	}
+}
+
+func TestAQueuedDrainWaitsForAnotherOfItsHost(t *testing.T) {
+	r := newRig(t, 10, 2)
+	r.create(1, "h2")
+	second, _ := queueBehindADrain(r, state.StartDrain{MaxStall: time.Second})
+	notice := r.drainOf(state.StartDrain{Selection: hosts("h2"), Deadline: time.Minute, Paused: true})
+	r.do(&state.Cordon{Selection: rack(0), Undo: true})
+	r.run(time.Second)
+	notice.update(state.UpdateDrain{Resume: true})
+	second.ends(state.Committed)
+}

@@ -63,7 +63,7 @@ func (d *Driver) Waits(now time.Time, drain *state.Drain) []Wait {
 
 func (r *drainer) findWaits(now time.Time) []Wait {
 	if r.drain.Queued {
-		why := cmp.Or(r.m.BudgetWait(r.drain), "the budget of hosts has just let it begin")
+		why := cmp.Or(r.m.QueueWait(r.drain), "the budget of hosts has just let it begin")
 		return []Wait{{Obstacle: HostBudget, Tasks: int(r.drain.Total), Detail: why}}
 	}
 	type cause struct {
@@ -206,11 +206,7 @@ func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait
 }
 
 func (r *drainer) checkpointWait(task addr.ID, on *state.Host) Wait {
-	format := "host %q keeps the only checkpoint of lost task %v; resume it with `perch task restart --from-checkpoint %[2]v`, or delete the task"
-	if t, _ := r.m.Feed().Table().Get(task); t.Locator != 0 {
-		format = "host %q keeps a checkpoint of task %v until the task's host says that it runs; bring that back, or state that it is off"
-	}
-	return Wait{Obstacle: KeptCheckpoint, Host: on.Name, Task: task, Tasks: 1, Detail: fmt.Sprintf(format, on.Name, task)}
+	return Wait{Obstacle: KeptCheckpoint, Host: on.Name, Task: task, Tasks: 1, Detail: r.m.CheckpointWait(task, on)}
 }
 
 // A BlockedDrain is an open drain, and the first fault that holds it up.

@@ -48,6 +48,7 @@ type Forecast struct {
 	Stall wire.StallForecast
 
 	assessment wire.Assessment
+	outOfTime  bool
 }
 
 func (f *Forecast) block(obstacle, remedy string) {
@@ -90,6 +91,11 @@ func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
 	}
 	if err := sources.Wait(); err != nil {
 		return nil, err
+	}
+	if p.Deadline > 0 {
+		for _, tasks := range bySource {
+			applyDeadline(tasks, p.Deadline, p.Bandwidth/8/uint64(len(bySource)))
+		}
 	}
 	for i := range all {
 		if f := &all[i]; f.Method == Live {
@@ -136,6 +142,23 @@ func (r *run) askSource(ctx context.Context, tasks []*Forecast) error {
 	return nil
 }
 
+// applyDeadline marks those of one host's tasks that the drain would move cold at once, or before their copies could end.
+// share is the host's part of the drain's bandwidth in bytes a second, or zero.
+func applyDeadline(tasks []*Forecast, deadline time.Duration, share uint64) {
+	var files, all float64
+	for _, f := range tasks {
+		files, all = files+float64(f.Size.Disk), all+float64(f.Size.Bytes())
+	}
+	left := deadline
+	if share > 0 { // Without a cap, nothing tells how fast a live copy would be.
+		left -= driver.CopyTime(all-files, float64(share))
+	}
+	copyTime := driver.CopyTime(files, driver.CopyRate(share))
+	for _, f := range tasks {
+		f.outOfTime = driver.MustGoCold(&f.assessment, copyTime, left)
+	}
+}
+
 // place finds a task its target and its method.
 func (r *run) place(ctx context.Context, f *Forecast) error {
 	to, err := r.choose(ctx, f, false)
@@ -149,6 +172,8 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 	f.Stall = a.Stall
 	if a.Pinned() {
 		f.block(a.Obstacle, a.Remedy)
+	} else if f.outOfTime {
+		f.block("the deadline leaves time only for a cold move", "put the deadline off, or shorten the task's stop timeout")
 	}
 	if f.Method == Blocked && a.Cold.Allowed(r.allowCold) {
 		f.Method = Cold

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/driver"
@@ -20,6 +21,8 @@ type fleet struct {
 	free      [3]uint64
 	disk      uint64 // that each has free
 	allowCold bool
+	deadline  time.Duration
+	bandwidth uint64
 	to        string          // planned for all
 	silent    state.HostID    // or zero
 	neighbour addr.Locator    // the target on the source's machine, or zero
@@ -43,7 +46,7 @@ func (f fleet) preview() *state.Preview {
 	host := func(id state.HostID) state.PreviewHost {
 		return state.PreviewHost{ID: id, Name: fmt.Sprint("h", id), Locator: addr.Locator(id), Kinds: []string{"echo", wire.NamespaceKind}}
 	}
-	p := &state.Preview{AllowCold: f.allowCold, Targets: []state.PreviewHost{host(3), host(2)}}
+	p := &state.Preview{AllowCold: f.allowCold, Deadline: f.deadline, Bandwidth: f.bandwidth, Targets: []state.PreviewHost{host(3), host(2)}}
 	for i := range f.tasks {
 		p.Tasks = append(p.Tasks, state.PreviewTask{Step: state.Step{Task: addr.ID(i + 1), To: f.to}, Kind: wire.NamespaceKind, From: host(1)})
 	}
@@ -60,6 +63,9 @@ func TestForecasts(t *testing.T) {
 	disk := func(bytes uint64) wire.Resources { return wire.Resources{Disk: bytes} }
 	demands := func(room, other uint64) wire.Assessment {
 		return wire.Assessment{Demands: []wire.Demand{{Device: wire.RoomDevice, Need: room, Free: 10}, {Device: 1, Need: other, Free: 10}}}
+	}
+	stopsIn := func(timeout time.Duration) wire.Assessment {
+		return wire.Assessment{Size: memory(100), Cold: wire.ColdIfAsked, StopTimeout: timeout}
 	}
 	movable := plain
 	movable.Cold = wire.ColdAllowed
@@ -108,6 +114,14 @@ func TestForecasts(t *testing.T) {
 		"the drain allows it": {
 			fleet{tasks: tasks{pinned(wire.ColdIfAsked), pinned(wire.ColdForbidden), pinned(wire.ColdImpossible)}, free: ample, allowCold: true},
 			[]string{"cold h2", "blocked", "blocked"},
+		},
+		"a deadline is near": {
+			fleet{tasks: tasks{stopsIn(25 * time.Second), stopsIn(24 * time.Second), {StopTimeout: time.Hour}}, free: ample, allowCold: true, deadline: 30 * time.Second},
+			[]string{"cold h2: the deadline", "live", "live"},
+		},
+		"a cap leaves no time for the memory": {
+			fleet{tasks: tasks{stopsIn(0)}, free: ample, allowCold: true, deadline: 30 * time.Second, bandwidth: 32},
+			[]string{"cold h2: the deadline"},
 		},
 		"a cold move needs room too": {fleet{tasks: tasks{pinned(wire.ColdAllowed)}}, []string{`blocked : host "h2" has no room`}},
 		"within one machine":         {fleet{tasks: tasks{pinned(wire.ColdImpossible)}, free: ample, neighbour: 2}, []string{"live h2"}},

@@ -29,17 +29,24 @@ func (op *SetHostBudget) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
-func (h *Host) inService() bool { return !h.Safe && len(h.drains) == 0 }
+// withdrawSafe takes back the word that a host may be switched off, and leaves it out of service.
+func (h *Host) withdrawSafe(e edition) {
+	h.wasSafe, h.Safe = e >= edition6 && h.drained(), false
+}
+
+func (h *Host) drained() bool { return h.Safe || h.wasSafe }
+
+func (h *Host) inService() bool { return !h.drained() && len(h.drains) == 0 }
 
 // HostsOut returns how many hosts count against the budget.
 func (m *Machine) HostsOut() int {
-	out := m.safeHosts
+	out := m.drainedHosts
 	for _, d := range m.drains {
 		if d.Ended {
 			continue
 		}
 		for _, id := range d.Hosts {
-			if h := m.Host(id); !h.Safe && len(h.drains) > 0 && h.drains[0] == d {
+			if h := m.Host(id); !h.drained() && len(h.drains) > 0 && h.drains[0] == d {
 				out++
 			}
 		}
@@ -76,19 +83,45 @@ func (m *Machine) BudgetWait(d *Drain) string {
 	if needed == 0 {
 		return ""
 	}
-	var first *Drain
-	for _, other := range m.drains {
-		if other.Queued && !other.Ended && other.Serial < d.Serial && (first == nil || other.Serial < first.Serial) {
-			first = other
-		}
-	}
-	if first != nil {
+	if first := m.aheadOf(d); first != nil {
 		return fmt.Sprintf("drain %s came first, and waits for the budget of %d hosts", first.ID(), budget)
 	}
 	if out := m.HostsOut(); out+needed > budget {
 		return fmt.Sprintf("it needs %d of the budget of %d hosts, and %d are draining or drained; uncordon or retire those, or raise the budget", needed, budget, out)
 	}
 	return ""
+}
+
+// QueueWait returns why a queued drain must go on waiting, or "" if it is to begin or to fail now. It waits only for
+// something that can end, since it holds up every drain behind it.
+func (m *Machine) QueueWait(d *Drain) string {
+	why := m.BudgetWait(d)
+	if m.edition < edition6 {
+		return why
+	}
+	hosts := d.present(m)
+	if why != "" && len(hosts) > int(m.scheduler.HostBudget) && m.HostsOut() == 0 && m.aheadOf(d) == nil {
+		return "" // It has outgrown the whole budget.
+	}
+	if why != "" || d.hasDeadline() {
+		return why
+	}
+	for _, h := range hosts {
+		if other := h.MovedBy(); other != nil && !d.canWaitFor(other) {
+			return fmt.Sprintf("drain %s is emptying host %q under other settings", other.ID(), h.Name)
+		}
+	}
+	return ""
+}
+
+// aheadOf returns the first of the drains that were queued before one, or nil.
+func (m *Machine) aheadOf(d *Drain) (first *Drain) {
+	for _, other := range m.drains {
+		if other.Queued && !other.Ended && other.Serial < d.Serial && (first == nil || other.Serial < first.Serial) {
+			first = other
+		}
+	}
+	return first
 }
 
 // withinBudget refuses a drain that would wait for ever.
@@ -109,7 +142,7 @@ func (*AdmitDrain) check() error     { return nil }
 // Applies reports whether the command would change anything.
 func (op *AdmitDrain) Applies(m *Machine) bool {
 	d := m.openDrain(op.Drain)
-	return d != nil && d.Queued && m.BudgetWait(d) == ""
+	return d != nil && d.Queued && m.QueueWait(d) == ""
 }
 
 func (op *AdmitDrain) amends(m *Machine) bool {
@@ -123,6 +156,9 @@ func (op *AdmitDrain) apply(m *Machine, _ request) Outcome {
 	d := m.drains[op.Drain]
 	hosts := d.present(m)
 	refusal, ok := m.mayEnter(d, hosts)
+	if ok && m.edition >= edition6 {
+		refusal, ok = m.mayLeaveQueue(*d, hosts)
+	}
 	if len(hosts) == 0 {
 		refusal, ok = Refusal(NotFound, "all its hosts have been retired"), false
 	}
@@ -141,4 +177,13 @@ func (op *AdmitDrain) apply(m *Machine, _ request) Outcome {
 	defer m.because(Why{Origin: d.Origin})()
 	m.beginDrain(d, hosts)
 	return Outcome{Status: Committed}
+}
+
+// mayLeaveQueue refuses a queued drain, with the hosts that it has by now, where a new one would be refused.
+func (m *Machine) mayLeaveQueue(d Drain, hosts []*Host) (refusal Outcome, ok bool) {
+	d.setHosts(hosts)
+	if refusal, ok := m.withinBudget(&d); !ok {
+		return refusal, false
+	}
+	return m.mayEmpty(&d)
 }

@@ -204,3 +204,12 @@ func (op *Restart) placeAtCheckpoint(m *Machine) (*Host, Outcome) {
 func keepsCheckpoints(h *Host) Outcome {
 	return Refusal(WrongState, "host %q keeps the only checkpoint of lost task %v; restart or delete that first", h.Name, h.checkpoints[0].task)
 }
+
+// CheckpointWait says why a task's checkpoint keeps a host from being empty, and what to do.
+func (m *Machine) CheckpointWait(task addr.ID, on *Host) string {
+	format := "host %q keeps the only checkpoint of lost task %v; resume it with `perch task restart --from-checkpoint %[2]v`, or delete the task"
+	if m.mapping(task).Locator != 0 {
+		format = "host %q keeps a checkpoint of task %v until the task's host says that it runs; bring that back, or state that it is off"
+	}
+	return fmt.Sprintf(format, on.Name, task)
+}

@@ -55,7 +55,7 @@ func (m *Machine) setCordons(h *Host, all []CordonEntry) {
 	before := h.CordonReasons()
 	m.edit(h, func() {
 		h.Cordons, h.Cordoned = all, len(all) > 0
-		h.Safe = h.Safe && h.Cordoned
+		h.Safe, h.wasSafe = h.Safe && h.Cordoned, h.wasSafe && h.Cordoned
 	})
 	if before != nil && h.Cordoned && !slices.Equal(before, h.CordonReasons()) {
 		m.announce(feed.HostChanged, h)

@@ -28,7 +28,7 @@ func (op *GatewayNeeded) apply(m *Machine, _ request) Outcome {
 // needGateway takes back the word that a gateway is safe. Unlike other hosts, it carries traffic under a cordon.
 func (m *Machine) needGateway(h *Host) {
 	if m.edition >= edition3 && h.Safe && h.IsGateway() {
-		m.edit(h, func() { h.Safe = false })
+		m.edit(h, func() { h.withdrawSafe(m.edition) })
 		m.announce(feed.HostChanged, h)
 	}
 }

@@ -24,7 +24,10 @@ type Host struct {
 	// Cordoned hosts have entries in Cordons, and are given no tasks. Safe ones may be switched off; see safe.go.
 	Cordoned, Safe bool
 	Cordons        []CordonEntry
-	Off            bool
+	// wasSafe says that a drain has emptied the host, though a restore or a gateway's return to duty has withdrawn Safe.
+	// It counts against the budget until it is uncordoned or retired.
+	wasSafe bool
+	Off     bool
 	// Retired hosts are off, in no rack, and shown to nobody. They are kept until ForgetHosts, for
 	// the outcomes that name them.
 	Retired   bool
@@ -104,6 +107,7 @@ func codeHost(c *codec, h *Host) {
 		list(c, &h.checkpoints, codeCheckpoint)
 		text(c, &h.Zone)
 	})
+	added(c, edition6, func() { flag(c, &h.wasSafe) })
 }
 
 // stored returns the host with no orders, and none of what follows from the rest of the state.
@@ -256,8 +260,8 @@ func (m *Machine) tally(h *Host, n int) {
 	case h.Cordoned:
 		m.counts.CordonedHosts += n
 	}
-	if h.Safe {
-		m.safeHosts += n
+	if h.drained() {
+		m.drainedHosts += n
 	}
 	if h.Unreachable {
 		m.counts.UnreachableHosts += n

@@ -15,8 +15,10 @@ type Preview struct {
 	AllowCold bool
 	MaxStall  time.Duration // as Drain.StallLimit
 	Gateways  []HostID      // those of its hosts, which others must stand in for
-	// Wait is why the drain would wait for the budget of hosts, or empty.
-	Wait string
+	Deadline  time.Duration
+	Bandwidth uint64 // as a drain's
+	// Waits are what else the drain would wait for: the budget of hosts, and the checkpoints of lost tasks.
+	Waits []string
 
 	crowds    map[string]crowd // of its tasks' spread groups
 	crowdedAt int
@@ -57,7 +59,7 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 	if d == nil {
 		return nil, refusal
 	}
-	p, listed := &Preview{AllowCold: d.AllowsCold(), MaxStall: d.StallLimit()}, make(map[addr.ID]bool)
+	p, listed := &Preview{AllowCold: d.AllowsCold(), MaxStall: d.StallLimit(), Deadline: d.Deadline, Bandwidth: d.Bandwidth}, make(map[addr.ID]bool)
 	for _, h := range m.hosts {
 		if h.active() && !d.has(h) && !d.rulesOut(h) {
 			p.Targets = append(p.Targets, h.preview())
@@ -67,13 +69,21 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 		if h.IsGateway() && !h.Off {
 			p.Gateways = append(p.Gateways, h.ID)
 		}
+		for _, id := range h.CheckpointedTasks() {
+			if m.mapping(id).Locator == 0 { // Any other goes by itself, once its task runs.
+				p.Waits = append(p.Waits, m.CheckpointWait(id, h))
+			}
+		}
 		for _, id := range m.ListedOn(h) {
 			if !h.Pins(id) && !listed[id] {
 				listed[id], p.Tasks = true, append(p.Tasks, m.previewTask(d, h, d.Task(id)))
 			}
 		}
 	}
-	p.Wait, p.crowds, p.crowdedAt = m.BudgetWait(d), make(map[string]crowd), m.crowdedAt()
+	if why := m.BudgetWait(d); why != "" {
+		p.Waits = append(p.Waits, why)
+	}
+	p.crowds, p.crowdedAt = make(map[string]crowd), m.crowdedAt()
 	emptied := func(h *Host) bool { return d.has(h) || m.beingEmptied(h) }
 	for _, t := range p.Tasks {
 		if _, counted := p.crowds[t.SpreadGroup]; !counted && t.SpreadGroup != "" {

@@ -39,7 +39,7 @@ func (op *Retire) apply(m *Machine, _ request) Outcome {
 		rack := h.Rack
 		m.edit(h, func() {
 			m.setRack(h, "")
-			h.Retired, h.Cordoned, h.Cordons, h.Safe, h.Kinds = true, false, nil, false, nil
+			h.Retired, h.Cordoned, h.Cordons, h.Safe, h.wasSafe, h.Kinds = true, false, nil, false, false, nil
 			if m.edition >= edition2 {
 				h.RetiredAt = m.clock
 			}

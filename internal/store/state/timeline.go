@@ -166,7 +166,9 @@ func (im *image) uncount(h *Host, timeline addr.Revision) {
 			owned = append(owned, ownership{Ref{o.ID, timeline}, o.owner})
 		}
 	}
-	if h.owned, h.Safe, h.statedOff = owned, false, false; !h.Off {
+	h.withdrawSafe(im.edition)
+	h.owned, h.statedOff = owned, false
+	if !h.Off {
 		h.Uncounted, h.Acked, h.account = timeline, uint64(timeline), new(account)
 	}
 }

@@ -328,3 +328,21 @@ func TestOnlyAnEmptyNewcomerGivesWayToAHostThatTheBackupLacks(t *testing.T) {
 		t.Error("a host with a task gives way")
 	}
 }
+
+func TestADrainedHostCountsAgainstTheBudgetAfterARestore(t *testing.T) {
+	backup := newWorld(t, 2)
+	drained := Selection{Hosts: []string{name(0)}}
+	backup.must(&StartDrain{Selection: drained}, Open)
+	backup.must(&Safe{Drain: backup.lastKey(), Host: backup.host(0).ID}, Committed)
+	w := backup.branch(0).branch(1)
+	w.rejoin(locator(0), backup.account(0))
+	w.rejoin(locator(1), backup.account(1))
+	w.must(&Reopen{}, Committed)
+	if out := restore(t, snapshot(t, w.Machine)).HostsOut(); out != 1 || w.host(0).Safe {
+		t.Errorf("%d hosts are out, and the drained one is safe: %v", out, w.host(0).Safe)
+	}
+	w.must(&Cordon{Selection: drained, Undo: true}, Committed)
+	if out := w.HostsOut(); out != 0 {
+		t.Errorf("%d hosts are out after the uncordon", out)
+	}
+}
