@@ -687,3 +687,6 @@ watcher-of-opens-moves-only-cold: side-effect
 watchers-depose-the-leader: limit
 window-probe-taken-for-a-state: guess
 zero-address-cannot-be-read-back: missed-case
+slow-start-makes-a-deadline-restart-a-task: guess
+passed-obstacle-makes-a-drain-restart-a-container: guess
+deadline-waits-twice-for-a-hung-target: missed-case

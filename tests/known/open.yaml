@@ -728,6 +728,11 @@ bugs:
     text: >-
       A program of some 150 processes is refused a live move for its forecast. Pass `--max-stall none`.
     scripts: [holds-ordinary-tasks-move]
+  - name: allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it
+    kind: other promise
+    text: >-
+      `--allow-cold` lifts the default limit of 2 s on stalls also for a task that forbids cold moves. Set `--max-stall`.
+    scripts: [allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

@@ -30,11 +30,12 @@ const (
 
 // survey holds what a drain's sources have said of their tasks.
 type survey struct {
-	assessed    map[addr.ID]*assessed
-	unanswered  int
-	surveyEnds  time.Time
-	inOrder     bool // the plan gives some task an order, or some task is large
-	allowedCold bool // as of the last replan
+	assessed      map[addr.ID]*assessed
+	unanswered    int
+	surveyEnds    time.Time
+	inOrder       bool   // the plan gives some task an order, or some task is large
+	allowedCold   bool   // as of the last replan
+	measuredUnder uint64 // the drain's bandwidth, likewise
 }
 
 type assessed struct {
@@ -174,7 +175,7 @@ func (r *drainer) timeCopies(now time.Time, s *source, tasks []addr.ID) {
 		files, live = files+float64(r.known(task).Size.Disk), live+float64(r.copyOf(room, task).Left)
 	}
 	rate := CopyRate(r.bandwidth(now, s.host))
-	if measured, ok := room.speed.rate(); ok {
+	if measured, ok := room.speed.rate(r.timeLeft(now)); ok {
 		rate = min(rate, measured)
 	}
 	if s.copyTime, s.liveTime = CopyTime(files, rate), 0; rate < coldRate && room.speed.flows(now) {

@@ -157,3 +157,47 @@ func TestADeadlineHoldsThoughTheFirstCheckFails(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowStartRestartsNoTask(t *testing.T) {
+	for name, c := range map[string]struct {
+		start  state.StartDrain
+		slow   time.Duration
+		update state.UpdateDrain
+	}{
+		"small files come first": {state.StartDrain{Deadline: 5 * time.Minute}, 20 * time.Second, state.UpdateDrain{}},
+		"a cap is lifted":        {state.StartDrain{Bandwidth: 4e6}, time.Minute, state.UpdateDrain{Bandwidth: new(uint64(0)), Deadline: new(2 * time.Minute)}},
+	} {
+		r := newRig(t, 2, 1)
+		r.freeze = time.Hour
+		task, h, size := r.create(1, "h0"), r.hosts[0], wire.Resources{Memory: 200 << 20, Disk: 200 << 20}
+		r.allowCold()
+		r.assess = func(addr.ID) (wire.Assessment, bool) {
+			return wire.Assessment{Size: size, Cold: wire.ColdIfAsked}, true
+		}
+		d := r.drain(c.start)
+		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
+		room, move := wire.Room{Incarnation: h.incarnation, Kind: []byte(kind)}, r.m.MoveOf(task).ID
+		for range c.slow / time.Second {
+			room.Sent += 500e3
+			room.Copies = []wire.Copy{{Move: move, Sent: room.Sent, Left: size.Bytes() - room.Sent}}
+			r.hearRoomOf(h, room)
+			r.run(time.Second)
+		}
+		d.update(c.update)
+		r.run(2 * time.Second)
+		if _, cold := d.tries(); cold != 0 {
+			t.Errorf("%s: the task went cold, with minutes left", name)
+		}
+	}
+}
+
+func TestAColdMoveAvoidsTheHostAtWhichTimeRanOut(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.create(1, "h0")
+	r.create(30, "h2")
+	r.hosts[1].slowBy = time.Hour
+	r.allowCold()
+	if took := r.drain(state.StartDrain{Deadline: 20 * time.Second}).finish(1); took > 20*time.Second {
+		t.Errorf("the drain took %v", took)
+	}
+}

@@ -163,3 +163,18 @@ func TestADrainThatOnlyWaitsLimitsOthersStalls(t *testing.T) {
 		t.Errorf("a caller's move has the limit %v, and another drain's %v", first, second)
 	}
 }
+
+func TestAnObstacleThatHasPassedRestartsNoTask(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(1, "h0")
+	r.allowCold()
+	r.spoilAt(wire.CauseObstacle, 1)
+	d := r.drain(state.StartDrain{MaxStall: time.Second})
+	r.until(time.Second, func() bool { return r.m.Drain(d.key).Task(task).Unmovable })
+	r.spoil = nil
+	d.update(state.UpdateDrain{AllowCold: true})
+	d.finish(1)
+	if _, cold := d.tries(); cold != 0 {
+		t.Error("the task went cold, with no further live try")
+	}
+}

@@ -60,13 +60,13 @@ func (l *leader) judgeTarget(now time.Time, mv state.ClosedMove) {
 	}
 }
 
-// noteSilence counts a move whose target did not answer its source. The log does not count that against a task, so a host
+// countAgainstTarget counts tries that a target has left unanswered. The log does not count those against a task, so a host
 // behind a cut link would stay the only one that has never failed it, and get every try.
-func (r *drainer) noteSilence(mv state.ClosedMove) {
+func (r *drainer) countAgainstTarget(mv state.ClosedMove, tries int) {
 	if r.silentTargets[mv.Task.ID] == nil {
 		r.silentTargets[mv.Task.ID] = make(map[state.HostID]int)
 	}
-	r.silentTargets[mv.Task.ID][mv.To]++
+	r.silentTargets[mv.Task.ID][mv.To] += tries
 }
 
 func (r *drainer) outOfReach(task addr.ID, to *state.Host) bool {
