@@ -2,7 +2,6 @@ package path
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"perch.example/perch/internal/wire"
@@ -22,7 +21,7 @@ const (
 
 // An intake is the packets that a lane has admitted and has yet to deliver, oldest first.
 type intake struct {
-	packets []intakePacket
+	packets []*intakePacket // with some that have been served in their peer's turn, but never first
 	bytes   int
 	due     time.Time // the next turn
 }
@@ -33,7 +32,7 @@ type intakePacket struct {
 	asks, registered bool
 	number           tick
 	arrived          time.Time
-	payload          []byte
+	payload          []byte // nil once it has been served
 }
 
 func (c *intakePacket) cost() int { return len(c.payload) + heldOverhead }
@@ -49,7 +48,7 @@ func (q *intake) wait(now time.Time) time.Duration {
 // enqueues reports whether a packet is one to wait in the intake, and if so has put it there.
 func (l *Lane) enqueues(now time.Time, p *peer, m *wire.Data) bool {
 	t, q := p.slot, &l.intake
-	if len(q.packets) == 0 && m.Waited < overdueAfter {
+	if len(q.packets) == 0 && m.Waited < intakeAfter || try("nointake") {
 		return false
 	}
 	isData := m.Flags&(wire.FlagBare|wire.FlagProbe) == 0 && wire.IsIP(m.Payload) && wire.NeedsAck(m.Payload)
@@ -60,9 +59,9 @@ func (l *Lane) enqueues(now time.Time, p *peer, m *wire.Data) bool {
 	if !t.admit(p, m.Src.Epoch, m.Number) {
 		return false
 	}
-	c := intakePacket{p, m.Src.Epoch, m.Flags&wire.FlagAsk != 0, m.Registered, m.Number, now.Add(-m.Waited), bytes.Clone(m.Payload)}
+	c := &intakePacket{p, m.Src.Epoch, m.Flags&wire.FlagAsk != 0, m.Registered, m.Number, now.Add(-m.Waited), bytes.Clone(m.Payload)}
 	q.packets, q.bytes = append(q.packets, c), q.bytes+c.cost()
-	p.enqueued++
+	p.undelivered = append(p.undelivered, c)
 	for q.bytes > maxIntake {
 		l.serveFirst(now)
 	}
@@ -75,51 +74,77 @@ func (l *Lane) serveIntake(now time.Time, lag time.Duration) {
 	if len(q.packets) == 0 {
 		return
 	}
-	phase := time.Duration(l.path.clock.read(now) % ticks(intakeCycle))
-	if lag > starvedAbove && phase < readingFirst {
+	if lag > starvedAbove && l.readsFirst(now) {
 		q.due = now.Add(lookAgainAfter)
 		return
 	}
 	q.due = now
-	for n := 0; n < HeldPerTick && len(q.packets) > 0; n++ {
-		l.serveFirst(now)
+	for n := 0; n < HeldPerTick && len(q.packets) > 0; {
+		n += l.serveFirst(now)
 	}
 	if len(q.packets) == 0 {
 		q.packets = nil
 	}
 }
 
-func (l *Lane) serveFirst(now time.Time) {
-	q := &l.intake
-	c := q.packets[0]
-	q.packets[0], q.packets = intakePacket{}, q.packets[1:]
-	l.serve(now, &c)
+// readsFirst reports whether this is the part of a cycle in which input goes before the intake and the outlets.
+func (l *Lane) readsFirst(now time.Time) bool {
+	return l.path.clock.read(now)%ticks(intakeCycle) < ticks(readingFirst)
 }
+
+// serveFirst gives a turn to the peer whose packet has waited longest, and returns how many packets that took.
+func (l *Lane) serveFirst(now time.Time) int { return l.servePeer(now, l.intake.packets[0].peer) }
 
 // serveTask delivers all of a task's packets, before it is frozen.
 func (l *Lane) serveTask(now time.Time, t *slot) {
-	l.intake.packets = slices.DeleteFunc(l.intake.packets, func(c intakePacket) bool {
-		if c.peer.slot == t {
-			l.serve(now, &c)
+	for _, c := range l.intake.packets {
+		if c.payload != nil && c.peer.slot == t {
+			l.servePeer(now, c.peer)
 		}
-		return c.peer.slot == t
-	})
+	}
 }
 
-func (l *Lane) serve(now time.Time, c *intakePacket) {
-	p := c.peer
-	l.intake.bytes -= c.cost()
-	p.enqueued--
-	if p.slot.state != running || c.epoch != p.epoch { // the task has ended, or has since heard from the sender's successor
-		return
+// servePeer delivers a peer's packets together, up to turnPackets, so that their replies and receipts share one send.
+func (l *Lane) servePeer(now time.Time, p *peer) int {
+	q, turn := &l.intake, p.undelivered[:min(len(p.undelivered), turnPackets)]
+	if try("fifo") {
+		turn = turn[:1]
+	}
+	if p.undelivered = p.undelivered[len(turn):]; len(p.undelivered) == 0 {
+		p.undelivered = nil
 	}
 	p.active = l.path.clock.read(now)
-	if c.asks {
-		l.owe(now, p)
-		p.asked, p.unechoed = true, true
+	if !try("nocredit") {
+		p.repliesUntil = p.active + ticks(replyWithin)
 	}
-	if c.registered {
-		l.addToReceipt(now, p, c.number)
+	var joined []byte
+	for i, c := range turn {
+		q.bytes -= len(c.payload)
+		payload := c.payload
+		c.payload = nil
+		if p.slot.state != running || c.epoch != p.epoch { // the task has ended, or has since heard from the sender's successor
+			continue
+		}
+		if c.asks {
+			l.owe(now, p)
+			p.asked, p.unechoed = true, true
+		}
+		if c.registered {
+			l.addToReceipt(now, p, c.number)
+		}
+		if joined != nil {
+			payload, joined = joined, nil
+		}
+		if i+1 < len(turn) && turn[i+1].epoch == c.epoch && !try("nojoin") {
+			joined, _ = wire.JoinTCP(payload, turn[i+1].payload, wire.MaxPayload)
+		}
+		if joined == nil {
+			l.handOver(now, p, c.epoch, c.number, payload)
+		}
 	}
-	l.handOver(now, p, c.epoch, c.number, c.payload)
+	for len(q.packets) > 0 && q.packets[0].payload == nil {
+		q.packets = q.packets[1:]
+		q.bytes -= heldOverhead
+	}
+	return len(turn)
 }

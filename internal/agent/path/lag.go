@@ -47,11 +47,13 @@ func (p *peer) arrivalOf(m *wire.Data) tick { return p.active - ticks(m.Waited) 
 
 // crossed reports whether a packet is a copy that came before the answer to its original had left.
 func (p *peer) crossed(m *wire.Data) bool {
-	if m.Waited < echoDelay && p.enqueued == 0 || m.Flags&wire.FlagBare != 0 || !p.window.has(m.Number) {
+	if m.Waited < echoDelay && !p.queued() || m.Flags&wire.FlagBare != 0 || !p.window.has(m.Number) {
 		return false
 	}
-	return p.enqueued > 0 || p.isOwed() || p.sent > p.arrivalOf(m)
+	return len(p.undelivered) > 0 || p.isOwed() || p.sent > p.arrivalOf(m)
 }
 
 // backlog returns how long a new request waits at this lane.
-func (l *Lane) backlog(now time.Time) time.Duration { return max(l.lag(now), l.intake.wait(now)) }
+func (l *Lane) backlog(now time.Time) time.Duration {
+	return max(l.lag(now), l.intake.wait(now), l.outlets.wait(now))
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/agent/path"
 )
 
 const (
@@ -13,6 +15,26 @@ const (
 	// These bound what is then read ahead. Only TCP gains by it.
 	backlogBytes, backlogPackets, backlogOthers = 4 << 20, 4096, turnReads
 )
+
+// unread follows whether a device's turns leave packets in it.
+type unread struct {
+	since time.Time // when they began to, or zero
+}
+
+// note follows each turn.
+func (u *unread) note(now time.Time, more bool) {
+	switch {
+	case !more:
+		u.since = time.Time{}
+	case u.since.IsZero():
+		u.since = now
+	}
+}
+
+// pressed reports whether that has lasted so long that the path keeps small TCP segments in an outlet.
+func (u *unread) pressed(now time.Time) bool {
+	return !u.since.IsZero() && now.Sub(u.since) >= path.OutletAfter
+}
 
 // sendBacklog is the turn that follows such a gap. It looks at all that waits before it sends any.
 func (d *device) sendBacklog(now time.Time) (size int) {
@@ -27,6 +49,9 @@ func (d *device) sendBacklog(now time.Time) (size int) {
 			others++
 		}
 		packets, offloads, size = append(packets, bytes.Clone(packet)), append(offloads, f.offload), size+len(packet)
+	}
+	if len(packets) >= turnReads { // the agent has stalled, so this is a backlog of all that time
+		d.behind.since = now.Add(-longGap)
 	}
 	withheld := d.tap.Stale(packets)
 	for i, packet := range packets {

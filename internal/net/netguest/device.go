@@ -29,14 +29,14 @@ type device struct {
 	widener   ipv4.Widener // belongs to whoever reads the device
 
 	// These belong to the lane.
-	watch       *loop.Watch    // nil while it is paused
-	rest        timer.Timer    // pending in the place of watch, while the task's flood is held back
-	turned      time.Time      // when it last had a turn
-	behindSince time.Time      // when its turns began to leave packets unread, or zero
-	given       int            // packets written since its last turn
-	gone        bool           // it has been closed, or is about to be
-	explained   pace.Allowance // of ICMP errors
-	sorter      ipv4.Sorter
+	watch     *loop.Watch // nil while it is paused
+	rest      timer.Timer // pending in the place of watch, while the task's flood is held back
+	turned    time.Time   // when it last had a turn
+	behind    unread
+	given     int            // packets written since its last turn
+	gone      bool           // it has been closed, or is about to be
+	explained pace.Allowance // of ICMP errors
+	sorter    ipv4.Sorter
 
 	offLoop sync.RWMutex // keeps fd open for its users off the loop
 	closed  bool

@@ -18,10 +18,8 @@ const (
 	turnReads, turnBytes = 64, 96 << 10
 	// A read of TCP counts for so many. Its connection waits for an answer, which the next host can then begin on.
 	tcpWeight = 8
-	// Once a device has not been emptied for longBehind, answers must leave as fast as questions come, or a backlog moves from
-	// the socket into the device. Such long turns all the time would cost busy services up to a third of their rate.
-	longBehind = 20 * time.Millisecond
-	// A packet for a task draws so many from it: an acknowledgement and a reply.
+	// A device that is behind is read so many times more for each packet that it was given. Answers to datagrams must leave as
+	// fast as the questions come, or a backlog moves from the socket into the device.
 	answersEach = 2
 	// These bound a device's ICMP errors.
 	explainEvery, explainBurst = time.Millisecond, 64
@@ -101,36 +99,39 @@ func (g *guest) Rest(until time.Time) {
 	d.port.Timers().Set(&d.rest, until)
 }
 
+// UnreadSince implements path.Backlogged.
+func (g *guest) UnreadSince() time.Time {
+	if g.device == nil || g.device.watch == nil {
+		return time.Time{}
+	}
+	return g.device.behind.since
+}
+
 // turn is a loop.Turn.
 func (d *device) turn(now time.Time) (bytes int, more bool) {
 	gap := now.Sub(d.turned)
 	if d.turned = now; gap >= longGap {
 		return d.sendBacklog(now), !d.rest.Pending()
 	}
-	most := turnReads
-	if !d.behindSince.IsZero() && now.Sub(d.behindSince) >= longBehind {
-		most += answersEach * tcpWeight * d.given
+	most, weight := turnReads, tcpWeight
+	if d.behind.pressed(now) { // TCP now goes only as far as the outlet, so only turnBytes bounds it
+		most, weight = turnReads+answersEach*d.given, 0
 	}
 	d.given = 0
-	bytes, more = d.readSome(now, most)
-	switch {
-	case !more:
-		d.behindSince = time.Time{}
-	case d.behindSince.IsZero():
-		d.behindSince = now
-	}
+	bytes, more = d.readSome(now, most, weight)
+	d.behind.note(now, more)
 	return bytes, more
 }
 
-// readSome forwards the task's packets, for so many reads at most.
-func (d *device) readSome(now time.Time, most int) (bytes int, more bool) {
+// readSome forwards the task's packets, for so many reads at most. A read of TCP counts for weight.
+func (d *device) readSome(now time.Time, most, weight int) (bytes int, more bool) {
 	f := &d.buffers().in
 	for reads := 0; reads < most && bytes < turnBytes; reads++ {
 		switch packet, errno := d.read(f); errno {
 		case 0:
 			bytes += len(packet)
 			if len(packet) > atNextHeader && packet[atNextHeader] == unix.IPPROTO_TCP {
-				reads += tcpWeight - 1
+				reads += weight - 1
 			}
 			if d.forward(now, packet, f.offload); d.rest.Pending() {
 				return bytes, false

@@ -35,6 +35,7 @@ type queue struct {
 	gateway *Gateway
 	port    *agent.Port
 	watch   *loop.Watch
+	behind  unread
 
 	in      frame
 	out     joiner
@@ -52,7 +53,10 @@ type queue struct {
 // turn is a loop.Turn.
 func (q *queue) turn(now time.Time) (bytes int, more bool) {
 	packets, passed := 0, 0
-	defer func() { q.gateway.inward.add(packets, passed) }()
+	defer func() {
+		q.gateway.inward.add(packets, passed)
+		q.behind.note(now, more)
+	}()
 	for reads := 0; reads < turnReads && bytes < turnBytes; reads++ {
 		switch packet, errno := q.read(now); errno {
 		case 0:
@@ -73,6 +77,9 @@ func (q *queue) turn(now time.Time) (bytes int, more bool) {
 	}
 	return bytes, true
 }
+
+// UnreadSince implements path.Backlogged.
+func (q *queue) UnreadSince() time.Time { return q.behind.since }
 
 // forward returns how many packets it has sent for one from outside.
 func (q *queue) forward(now time.Time, packet []byte) (sent int) {
