@@ -2,6 +2,7 @@ package path
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/wire"
@@ -10,7 +11,8 @@ import (
 // A lane that falls behind finishes old work before it begins new. If acknowledgements waited behind requests, its tasks'
 // kernels would time out on every reply, and each request would cost twice as much when the lane can least afford it.
 // So the lane reads on, gives tasks their acknowledgements at once, and puts TCP's data in a queue of its own. That
-// data gets its receipt only when it is delivered, so its origin goes on owning it.
+// data gets its receipt only when it is delivered, so its origin goes on owning it. Peers take turns, as in the outlet:
+// the oldest packet brings the rest of its peer's along, so each request costs less the longer the queue is.
 
 const (
 	// maxIntake bounds the bytes of that queue. When it is full, the rest waits in the sockets.
@@ -48,11 +50,11 @@ func (q *intake) wait(now time.Time) time.Duration {
 // enqueues reports whether a packet is one to wait in the intake, and if so has put it there.
 func (l *Lane) enqueues(now time.Time, p *peer, m *wire.Data) bool {
 	t, q := p.slot, &l.intake
-	if len(q.packets) == 0 && m.Waited < intakeAfter || try("nointake") {
+	if len(q.packets) == 0 && m.Waited < starvedAbove {
 		return false
 	}
 	isData := m.Flags&(wire.FlagBare|wire.FlagProbe) == 0 && wire.IsIP(m.Payload) && wire.NeedsAck(m.Payload)
-	if !isData || t.state != running || t.gateway || p.window.has(m.Number) || m.Number <= p.window.floor {
+	if !isData || t.state != running || p.window.has(m.Number) || m.Number <= p.window.floor {
 		return false
 	}
 	l.deliverHeldFrom(now, t, p.id)
@@ -97,7 +99,7 @@ func (l *Lane) serveFirst(now time.Time) int { return l.servePeer(now, l.intake.
 
 // serveTask delivers all of a task's packets, before it is frozen.
 func (l *Lane) serveTask(now time.Time, t *slot) {
-	for _, c := range l.intake.packets {
+	for _, c := range slices.Clone(l.intake.packets) {
 		if c.payload != nil && c.peer.slot == t {
 			l.servePeer(now, c.peer)
 		}
@@ -107,44 +109,51 @@ func (l *Lane) serveTask(now time.Time, t *slot) {
 // servePeer delivers a peer's packets together, up to turnPackets, so that their replies and receipts share one send.
 func (l *Lane) servePeer(now time.Time, p *peer) int {
 	q, turn := &l.intake, p.undelivered[:min(len(p.undelivered), turnPackets)]
-	if try("fifo") {
-		turn = turn[:1]
-	}
 	if p.undelivered = p.undelivered[len(turn):]; len(p.undelivered) == 0 {
 		p.undelivered = nil
 	}
 	p.active = l.path.clock.read(now)
-	if !try("nocredit") {
-		p.repliesUntil = p.active + ticks(replyWithin)
-	}
-	var joined []byte
+	p.repliesUntil = p.active + ticks(replyWithin)
 	for i, c := range turn {
-		q.bytes -= len(c.payload)
 		payload := c.payload
 		c.payload = nil
+		q.bytes -= len(payload)
 		if p.slot.state != running || c.epoch != p.epoch { // the task has ended, or has since heard from the sender's successor
 			continue
 		}
-		if c.asks {
-			l.owe(now, p)
-			p.asked, p.unechoed = true, true
-		}
-		if c.registered {
-			l.addToReceipt(now, p, c.number)
-		}
-		if joined != nil {
-			payload, joined = joined, nil
-		}
-		if i+1 < len(turn) && turn[i+1].epoch == c.epoch && !try("nojoin") {
-			joined, _ = wire.JoinTCP(payload, turn[i+1].payload, wire.MaxPayload)
-		}
-		if joined == nil {
+		l.acknowledge(now, c)
+		if i+1 == len(turn) || !q.prepend(payload, c.epoch, turn[i+1]) {
 			l.handOver(now, p, c.epoch, c.number, payload)
 		}
 	}
 	for len(q.packets) > 0 && q.packets[0].payload == nil {
-		q.packets = q.packets[1:]
+		q.packets[0], q.packets = nil, q.packets[1:]
 		q.bytes -= heldOverhead
 	}
 	return len(turn)
+}
+
+// acknowledge owes a packet's sender the echo and the receipt that have waited for its delivery.
+func (l *Lane) acknowledge(now time.Time, c *intakePacket) {
+	p := c.peer
+	if c.asks {
+		l.owe(now, p)
+		p.asked, p.unechoed = true, true
+	}
+	if c.registered {
+		l.addToReceipt(now, p, c.number)
+	}
+}
+
+// prepend reports whether a payload has become part of the next packet from its sender, which saves a write to the device.
+func (q *intake) prepend(payload []byte, epoch uint32, next *intakePacket) bool {
+	if next.epoch != epoch {
+		return false
+	}
+	joined, ok := wire.JoinTCP(payload, next.payload, wire.MaxPayload)
+	if ok {
+		q.bytes += len(joined) - len(next.payload)
+		next.payload = joined
+	}
+	return ok
 }

@@ -90,7 +90,7 @@ func (t *slot) pressed(now time.Time) bool {
 		return true
 	}
 	lasted, known := t.unreadFor(now)
-	return known && t.state == running && (lasted >= OutletAfter || !try("nolag") && t.lane.lag(now) > starvedAbove)
+	return known && t.state == running && (lasted >= OutletAfter || t.lane.lag(now) > starvedAbove)
 }
 
 // queuesInOutlet reports whether a payload is one to wait in the outlet, and if so has put it there. If not, it has made
