@@ -76,7 +76,10 @@ func treeName(i int) string { return strings.TrimPrefix(fmt.Sprint(i), "0") }
 
 func (c *Container) trees() (trees []Tree) {
 	for i, m := range c.members {
-		trees = append(trees, Tree{Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit()})
+		trees = append(trees, Tree{
+			Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit(),
+			awaitLog: m.awaitLogger, record: m.record,
+		})
 	}
 	return trees
 }

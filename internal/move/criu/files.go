@@ -111,9 +111,17 @@ func (c *fileCarrier) LetGo() {
 
 var errNoFilesAhead = errors.New("the move of the task's files was not prepared")
 
-func (c *fileCarrier) Send(ctx context.Context, _ []Tree, to io.Writer) error {
+func (c *fileCarrier) Send(ctx context.Context, trees []Tree, to io.Writer) error {
 	if c.sender == nil {
 		return errNoFilesAhead
+	}
+	for _, tree := range trees {
+		if tree.awaitLog == nil {
+			continue
+		}
+		if err := tree.awaitLog(ctx); err != nil {
+			return err
+		}
 	}
 	return c.sender.Send(ctx, to)
 }

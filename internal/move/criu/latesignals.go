@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
 )
 
@@ -20,6 +21,8 @@ import (
 // After the release that is too late. See journal/bugs/late-signals.md.
 type signalWatch struct {
 	processes []*watchedProcess
+	// containers may be told to stop by their runtime, whose signal waits at perch-runc's gate.
+	containers []*wrapper.Record
 	// departures are the standbys', whose watches on files are looked at too. One hears what its copy was made too late for.
 	departures departures
 	// isSent says that the last rounds are over. Until then those report a change to watched files themselves, with its reason.
@@ -45,6 +48,9 @@ func (p *Pipeline) watchSignals(t mover.Task) (err error) {
 	}
 	w := &signalWatch{departures: p.departures, ended: make(chan struct{})}
 	for _, tree := range p.trees {
+		if tree.record != nil {
+			w.containers = append(w.containers, tree.record)
+		}
 		if err := tree.eachProcess(w.add); err != nil {
 			return err
 		}
@@ -74,7 +80,7 @@ func (w *signalWatch) await(ctx context.Context) bool {
 	const restPerProcess, ageShare = 250 * time.Microsecond, 1000
 	rest := max(time.Millisecond, time.Duration(len(w.processes))*restPerProcess)
 	for began := time.Now(); wait.For(ctx, rest+time.Since(began)/ageShare); {
-		if len(w.late()) > 0 || w.isSent.Load() && w.departures.haveFileEvents() {
+		if len(w.late()) > 0 || slices.ContainsFunc(w.containers, (*wrapper.Record).IsToldToStop) || w.isSent.Load() && w.departures.haveFileEvents() {
 			return true
 		}
 	}

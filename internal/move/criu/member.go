@@ -53,6 +53,7 @@ type member struct {
 	freezer  freezer  // at the source
 	brake    *brake   // likewise
 	guest    bool     // likewise: another member's images have the System V objects that the two share
+	logger   int      // likewise: the id of the conmon whose log moves, or zero
 	external []string // likewise: the mount points that CRIU leaves alone
 	arrival  *arrival // at the target
 	charger  charger  // likewise
@@ -90,6 +91,9 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 		return err
 	}
 	if err := m.findLinks(m.root); err != nil {
+		return err
+	}
+	if m.logger, err = m.findLogger(); err != nil {
 		return err
 	}
 	return m.updateLimits(m.root, state.ID)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
 )
 
@@ -41,6 +42,10 @@ type Tree struct {
 	own func() (func(path string) bool, error)
 	// keyring is the session keyring that a program was given.
 	keyring int
+	// awaitLog returns once all that a stopped container has written is in its log. It is nil for a program.
+	awaitLog func(context.Context) error
+	// record is perch-runc's, for a container that has an engine.
+	record *wrapper.Record
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.
 	socketPath func(socketFile) string
 }

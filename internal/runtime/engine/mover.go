@@ -20,7 +20,6 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/engine/containerd"
 	"perch.example/perch/internal/runtime/transit"
-	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
 )
@@ -67,6 +66,8 @@ type Mover struct {
 	laggards containerd.Laggards
 	// discarding has the tokens of the copies whose inner movers may still hold their files.
 	discarding sync.Map
+	// commandHolds has, by token, the *commandHold of each copy that is about to freeze, or has frozen.
+	commandHolds sync.Map
 }
 
 // NewMover returns a mover, whose Tend must run.
@@ -183,32 +184,10 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 			return err
 		}
 	}
-	signalled, err := passSignals(p.Note)
-	if err != nil {
-		return err
-	}
 	if err := m.Inner.PrepareCheckpoint(ctx, t, preface); err != nil {
 		return err
 	}
-	for i := 0; i < len(signalled) && !t.Cold; i++ {
-		if err := signalled[i].HoldSignals(ctx); err != nil {
-			return err
-		}
-	}
 	return m.quiesce(ctx, t, p.Note)
-}
-
-// passSignals lets a note's containers get signals while they are copied, and returns their records.
-func passSignals(n *transit.Note) ([]*wrapper.Record, error) {
-	if n == nil {
-		return nil, nil
-	}
-	all, err := wrapper.Records()
-	all = slices.DeleteFunc(all, func(r *wrapper.Record) bool { return !n.Governs(r.Ref) })
-	for _, r := range all {
-		err = errors.Join(err, r.PassSignals())
-	}
-	return all, err
 }
 
 func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[any], err error) {
@@ -217,6 +196,9 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 		err = m.advance(ctx, turn, earlier)
 	}
 	if err != nil {
+		return p, err
+	}
+	if err := resetGates(t); err != nil {
 		return p, err
 	}
 	n, facts, err := m.describe(ctx, turn, t)
@@ -242,6 +224,9 @@ func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 		if err := m.stop(ctx, t); err != nil {
 			return err
 		}
+	}
+	if err := m.confirmHold(ctx, t); err != nil {
+		return err
 	}
 	return m.Inner.Checkpoint(ctx, t, state)
 }
@@ -298,7 +283,11 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		return cmp.Or(err, errors.New("the container was removed as it arrived"))
 	}
 	defer func() { _ = namespace.Close() }()
-	return m.Inner.PrepareRestore(ctx, t.In(namespace), rest())
+	if err := m.Inner.PrepareRestore(ctx, t.In(namespace), rest()); err != nil {
+		return err
+	}
+	// From the freeze on, this may be the only copy that is allowed to run.
+	return patiently(ctx, gateTimeout, func(ctx context.Context) error { return closeGates(ctx, p.Note) })
 }
 
 // admit has this machine's runtime create a task's containers.
@@ -354,6 +343,7 @@ func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) erro
 
 // Resume implements mover.Mover.
 func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
+	defer m.endHold(t)
 	n, err := m.notes.Get(t.Token)
 	if err != nil {
 		m.Logger.Error("cannot read the note of a task's containers", "task", t.ID, "err", err)
@@ -399,6 +389,7 @@ func (m *Mover) restart(ctx context.Context, n *transit.Note) error {
 
 // Discard implements mover.Mover. The note changes before the containers end, since their runtime may then restart them.
 func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
+	defer m.endHold(t)
 	n, err := m.notes.Get(t.Token)
 	if n == nil || !n.Moving() {
 		return errors.Join(err, m.Inner.Discard(ctx, t))
@@ -406,7 +397,9 @@ func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	defer m.poke()
 	wasArriving := n.Stage == transit.Arriving
 	m.discarding.Store(t.Token, true)
+	m.seal(t, n)
 	err = m.endMove(ctx, n, stageAfter(n.Stage, t))
+	awaitCallers(ctx, t, n)
 	err = errors.Join(err, m.Inner.Discard(ctx, t))
 	m.discarding.Delete(t.Token)
 	if err == nil && wasArriving && n.Stage == transit.Gone {

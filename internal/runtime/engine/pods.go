@@ -10,11 +10,8 @@ import (
 	"perch.example/perch/mover"
 )
 
-// quiesce readies a Kubernetes pod for the freeze, which is about to begin.
-func (m *Mover) quiesce(ctx context.Context, t mover.Task, n *transit.Note) error {
-	if n == nil || n.Engine() != transit.Kubelet {
-		return nil
-	}
+// quiescePod holds back a Kubernetes pod's probes and execs, and waits for those that run.
+func (m *Mover) quiescePod(ctx context.Context, t mover.Task, n *transit.Note) error {
 	return m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, _ *turn) error {
 		return kubelet.Engine{Machine: m.Machine}.Quiesce(ctx, n)
 	})

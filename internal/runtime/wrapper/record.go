@@ -215,13 +215,17 @@ func (r *Record) Withdraw() error {
 	return follow(pid, parent)
 }
 
-// processLimiter is the controller that would count a stand-in's threads as its container's.
-const processLimiter = "pids"
+// processLimiter and memoryLimiter are the controllers that would count a stand-in as part of its container.
+const processLimiter, memoryLimiter = "pids", "memory"
 
-// Mingle moves a stand-in to its container's cgroups, for a runtime that finds them by its process id.
+// Mingle moves a stand-in to its container's cgroups, for a runtime that finds them by its process id. Under version 1 it stays
+// out of those with limits. Version 2 has only one, so there the stand-in is kept from being the OOM killer's choice.
 func (r *Record) Mingle() error {
-	if pid := r.StandIn(); pid != 0 {
-		return follow(pid, r.Root(), processLimiter)
+	pid := r.StandIn()
+	if pid == 0 {
+		return nil
 	}
-	return nil
+	// It starts nothing more, so no container inherits the score. Without CAP_SYS_RESOURCE the kernel refuses it.
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("-1000"), 0)
+	return follow(pid, r.Root(), processLimiter, memoryLimiter)
 }

@@ -1,6 +1,6 @@
 // Package wrapper is perch-runc, which a container runtime calls in the place of runc.
 //
-// It keeps a [Record] of each container, and passes nearly every call on. It refuses to start a container whose task has
+// It keeps a [Record] of each container, and passes nearly every call on, through the gate of gate.go. It refuses to start a container whose task has
 // left. For one that is about to arrive, it starts a stand-in: a process that holds the runtime's pipes, and that the
 // runtime takes for the container. So the runtime does all its work before the freeze. The stand-in then has runc restore
 // the container, stays as its parent, and ends as it does.
@@ -32,7 +32,7 @@ import (
 // Name is the one by which the perch binary becomes the wrapper.
 const Name = "perch-runc"
 
-// arrivalPatience is how long an exec waits for the end of a move that has restored its container.
+// arrivalPatience is how long a call waits for the end of a move that has frozen its container.
 const arrivalPatience = 30 * time.Second
 
 var errWaiting = errors.New("the container has yet to arrive from another machine")
@@ -97,24 +97,40 @@ func (c call) run() (err error) {
 		return c.create(asked, known)
 	case known == nil:
 		return c.become(asked)
-	case c.verb == "delete":
-		return c.delete(known)
 	case c.verb == "checkpoint": // Podman has written out its record by now, which is all that a move asks of it
 		if n, err := transit.Machine.Of(known.Ref); err != nil || n != nil { // even if that move has since aborted
 			return cmp.Or(err, errors.New("the container is moving"))
 		}
+		return c.become(known)
 	case c.verb == "exec" && c.asksForHold():
 		return known.startHold(c.flags["pid-file"])
-	case c.verb == "exec" && known.Pod != nil:
-		return c.execInPod(known)
-	case known.Waiting():
-		return c.answerForStandIn(known)
-	case c.signalsSoftly():
-		return c.signal(known)
-	case c.verb == "ps" && known.Engine == transit.Containerd && known.Stopping() && inCold(known.Ref, transit.Leaving):
-		return listHeld(known)
+	case !c.needsGate(known):
+		return c.act(known)
 	}
-	return c.become(known)
+	passing, err := c.passGate(known)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = passing.Close() }()
+	if err := c.markRequest(known); err != nil {
+		return err
+	}
+	return c.act(known)
+}
+
+// act carries out a call for a container that has a record.
+func (c call) act(r *Record) error {
+	switch {
+	case c.verb == "delete":
+		return c.delete(r)
+	case c.verb == "exec" && r.Pod != nil:
+		return c.execInPod(r)
+	case r.Waiting():
+		return c.answerForStandIn(r)
+	case c.verb == "ps" && r.Engine == transit.Containerd && r.Stopping() && inCold(r.Ref, transit.Leaving):
+		return listHeld(r)
+	}
+	return c.become(r)
 }
 
 // asked returns as much of a record as the call tells.
@@ -263,10 +279,7 @@ func (c call) answerForStandIn(r *Record) error {
 			return succeed(c.flags["pid-file"])
 		}
 	case "kill":
-		if c.operand(1) != "0" {
-			r.killStandIn()
-		}
-		return nil
+		return c.signalStandIn(r)
 	case "ps":
 		return json.NewEncoder(os.Stdout).Encode([]int{pid}) // containerd removes a task that has none
 	case "state":

@@ -16,7 +16,6 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
@@ -67,36 +66,14 @@ func checkSubPathsStayed(n *transit.Note, all []*wrapper.Record) error {
 	return failed
 }
 
-// processes lists those in a container's cgroup.
-func processes(r *wrapper.Record) (all []procfs.Proc, err error) {
-	groups, err := cgroup.Of(r.Root())
-	if groups = groups.Mounted(); len(groups) == 0 {
-		return nil, err
-	}
-	at := slices.IndexFunc(groups, func(c cgroup.Cgroup) bool { return slices.Contains(c.Controllers, "freezer") })
-	text, err := os.ReadFile(groups[max(at, 0)].Dir() + "/cgroup.procs")
-	for field := range bytes.FieldsSeq(text) {
-		var pid int
-		_, _ = fmt.Sscan(string(field), &pid)
-		if p, err := procfs.NewProc(pid); err == nil { // or it has ended
-			all = append(all, p)
-		}
-	}
-	return all, err
-}
-
 // checkNoExec fails if one runs, and then says when it began.
 func checkNoExec(r *wrapper.Record) (time.Time, error) {
-	all, err := processes(r)
-	for _, p := range all {
-		stat, ended := p.Stat()
-		isParent := func(other procfs.Proc) bool { return other.PID == stat.PPID }
-		if ended == nil && !slices.ContainsFunc(all, isParent) && p.PID != r.Root() {
-			began, err := stat.StartTime()
-			return time.Unix(int64(began), 0), errors.Join(fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name), err)
-		}
+	stat, err := r.FindExec()
+	if stat == nil {
+		return time.Time{}, err
 	}
-	return time.Time{}, err
+	began, err := stat.StartTime()
+	return time.Unix(int64(began), 0), errors.Join(fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name), err)
 }
 
 // checkNodeFilesUnused fails if a process holds a path in a version that the move does not carry, as of a CSI driver's volume.
@@ -122,7 +99,7 @@ func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
 		return false
 	}
 	for _, r := range all {
-		list, err := processes(r)
+		list, err := r.Processes()
 		if err != nil {
 			return err
 		}

@@ -258,6 +258,9 @@ func (e Engine) others(ctx context.Context, n *transit.Note) (all []container, e
 
 // obstacle returns what ties a container to this machine.
 func (c container) obstacle(n *transit.Note, others []container) error {
+	if c.State.Status == "stopping" {
+		return fmt.Errorf("container %s is being stopped", c.Name)
+	}
 	if unit := c.Config.Labels["PODMAN_SYSTEMD_UNIT"]; unit != "" {
 		return fmt.Errorf("container %s belongs to the systemd unit %s, which would start it again here", c.Name, unit)
 	} else if c.Rootfs != "" && !c.IsInfra {
@@ -354,6 +357,9 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 		if err := e.removePod(ctx, n); err != nil {
 			return err
 		}
+	}
+	if err := unsealVolumes(n); err != nil {
+		return err
 	}
 	return e.removeVolumes(ctx, n)
 }

@@ -1,0 +1,173 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"perch.example/perch/internal/runtime/engine/podman"
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
+	"perch.example/perch/mover"
+)
+
+// This file orders a runtime's commands against a move, so that none reports success for a copy that is thrown away.
+
+const (
+	// gateTimeout bounds the wait for commands that are under way. The task still runs, but it holds its host's turn to freeze.
+	gateTimeout = 30 * time.Second
+	// frozenGateTimeout bounds that wait if the task's packets are held already.
+	frozenGateTimeout = time.Second
+	// holdLapse is far above the usual time from the end of a copy to its freeze, and below a health check's usual timeout.
+	holdLapse = 2 * time.Second
+	// execTimeout is how long a freeze waits for a health check, or any other exec, to end.
+	execTimeout = 2 * time.Second
+)
+
+// resetGates begins a move. It comes before the runtime is asked about the containers, so that a stop is either known to
+// the runtime or marked afterwards.
+func resetGates(t mover.Task) error {
+	all, err := wrapper.InNetwork(t.NetNS)
+	for _, r := range all {
+		err = errors.Join(err, r.ResetGate())
+	}
+	return err
+}
+
+func closeGates(ctx context.Context, n *transit.Note) error {
+	return eachRecord(n, func(r *wrapper.Record) error { return r.CloseGate(ctx) })
+}
+
+// quiesce readies the source's containers for the freeze, which should be about to begin. A cold move closes no gate, since it
+// stops them through their runtime.
+func (m *Mover) quiesce(ctx context.Context, t mover.Task, n *transit.Note) error {
+	if n == nil {
+		return nil
+	}
+	if t.Cold {
+		return eachRecord(n, (*wrapper.Record).CheckNoRequest)
+	}
+	if n.Engine() == transit.Kubelet {
+		if err := patiently(ctx, gateTimeout, func(ctx context.Context) error { return closeGates(ctx, n) }); err != nil {
+			return err
+		}
+		return m.quiescePod(ctx, t, n)
+	}
+	h := &commandHold{note: n}
+	m.commandHolds.Store(t.Token, h)
+	if err := patiently(ctx, gateTimeout, h.take); err != nil {
+		return err
+	}
+	time.AfterFunc(holdLapse, h.lapse)
+	return nil
+}
+
+// A commandHold keeps a runtime's commands from the source's containers, from the end of the copy to the move's outcome. A
+// small task's copy can end long before its target is ready. So a hold lapses if no freeze follows, or health checks would fail.
+type commandHold struct {
+	note *transit.Note
+
+	mu     sync.Mutex
+	taken  bool
+	firm   bool      // The freeze has begun or the move has ended, so it no longer lapses.
+	copies io.Closer // keeps `podman cp` waiting, and may be nil
+}
+
+// take returns once no command is under way, and fails if one has asked for something that the move would undo.
+func (h *commandHold) take(ctx context.Context) (err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.taken {
+		return nil
+	}
+	if err := closeGates(ctx, h.note); err != nil {
+		return err
+	}
+	if err := eachRecord(h.note, (*wrapper.Record).CheckNoRequest); err != nil {
+		return err
+	}
+	awaitExecs(ctx, h.note)
+	if h.note.Engine() == transit.Podman {
+		h.copies, err = podman.HoldCopies(ctx, h.note)
+	}
+	h.taken = err == nil
+	return err
+}
+
+func (h *commandHold) lapse() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.firm {
+		return
+	}
+	h.release()
+	_ = eachRecord(h.note, (*wrapper.Record).OpenGate) // or else commands wait for the outcome
+}
+
+func (h *commandHold) makeFirm() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.firm = true
+}
+
+func (h *commandHold) release() {
+	if h.copies != nil {
+		_ = h.copies.Close()
+	}
+	h.copies, h.taken = nil, false
+}
+
+// confirmHold begins the freeze. It has nothing to wait for, unless the hold has lapsed.
+func (m *Mover) confirmHold(ctx context.Context, t mover.Task) error {
+	found, has := m.commandHolds.Load(t.Token)
+	if !has {
+		return nil
+	}
+	h := found.(*commandHold)
+	h.makeFirm()
+	ctx, cancel := context.WithTimeout(ctx, frozenGateTimeout)
+	defer cancel()
+	if err := h.take(ctx); err != nil {
+		return mover.Untouched(err)
+	}
+	return nil
+}
+
+// endHold follows the move's outcome, whose note has opened the gates.
+func (m *Mover) endHold(t mover.Task) {
+	if found, has := m.commandHolds.LoadAndDelete(t.Token); has {
+		h := found.(*commandHold)
+		h.makeFirm()
+		h.release()
+	}
+}
+
+// awaitExecs lets short ones end. The freeze refuses a container in which one still runs.
+func awaitExecs(ctx context.Context, n *transit.Note) {
+	ctx, cancel := context.WithTimeout(ctx, execTimeout)
+	defer cancel()
+	_ = eachRecord(n, func(r *wrapper.Record) error { return r.AwaitExecs(ctx) })
+}
+
+// seal comes before a copy that runs on another machine is let go, after which `podman cp` could write to its files.
+func (m *Mover) seal(t mover.Task, n *transit.Note) {
+	if t.Fate != mover.Moved || n.Engine() != transit.Podman {
+		return
+	}
+	if err := podman.Seal(n); err != nil { // which is no reason to keep the copy
+		m.Logger.Warn("cannot keep `podman cp` from writing to containers that have left", "task", n.Task, "err", err)
+	}
+}
+
+// awaitCallers lets Podman's commands hear that the gate has refused them, before such a copy is killed.
+func awaitCallers(ctx context.Context, t mover.Task, n *transit.Note) {
+	if t.Fate != mover.Moved || n.Engine() != transit.Podman {
+		return
+	}
+	_ = eachRecord(n, func(r *wrapper.Record) error { // The sweep reports a record that cannot be read.
+		r.AwaitCallers(ctx)
+		return nil
+	})
+}

@@ -1,0 +1,173 @@
+package containers
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+// These tests give Podman commands in mid-move, and check each answer against the copy that lives.
+
+// begin starts a command. Its result is ready once the command has ended.
+func (m *machine) begin(args ...string) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := m.try(args...)
+		result <- err
+	}()
+	return result
+}
+
+// awaitHeld returns once a command has ended, or waits for a move: at the gate, or for the lease that holds a copy back.
+func (m *machine) awaitHeld(result <-chan error) {
+	m.Helper()
+	m.eventually("the command waits", func() bool {
+		for _, p := range m.processes("bin/perch-runc") {
+			if name, _ := p.Comm(); name == "perch-runc" {
+				return true
+			}
+		}
+		for _, p := range m.processes("podman ") {
+			for _, thread := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", p.PID))) {
+				if place, _ := os.ReadFile(thread); strings.Contains(string(place), "lease") {
+					return true
+				}
+			}
+		}
+		return len(result) > 0
+	})
+}
+
+// restartsWell ends a test, since a runtime reads much of a container's record only at a start.
+func (m *machine) restartsWell() {
+	m.Helper()
+	m.awaitSettled()
+	m.run("podman", "restart", "--time", "0", "web")
+	m.equal("its volume after a restart", m.dial(m.addressOf("web"), 7).do("echo again >/data/probe", "$(cat /data/probe)"), "again")
+}
+
+func TestACommandInTheFreezeFailsIfTheContainerLeaves(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun("--memory", "100m")
+	sh, from := s.dial(id, 7), s.a
+	for _, command := range []string{
+		"kill web", "update --memory 200m --memory-swap 400m web", "exec web touch /tmp/late",
+		"cp /etc/containers/policy.json web:/tmp/late", "cp /etc/containers/policy.json web:/data/late",
+	} {
+		to := s.other(from)
+		restored, release := to.holdAt("target: completed")
+		moved := s.beginMove(id, to)
+		restored()
+		answer := from.begin(strings.Fields("podman " + command)...)
+		from.awaitHeld(answer)
+		release()
+		s.check(moved())
+		if <-answer == nil {
+			t.Fatalf("podman %s succeeded for the copy that was thrown away", command)
+		}
+		sh.tally()
+		from.awaitEmpty()
+		from = to
+	}
+	from.restartsWell()
+}
+
+func TestACommandInTheFreezeTakesEffectIfTheContainerStays(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun("--health-cmd", "true", "--health-interval", "disable", "--health-timeout", "1h", "--health-retries", "1", "--health-on-failure", "kill")
+	sh := s.dial(id, 7)
+	for _, command := range []string{"healthcheck run web", "cp /etc/containers/policy.json web:/data/late"} {
+		restored, release := s.b.holdAt("target: completed")
+		moved := s.beginMove(id, s.b)
+		restored()
+		answer := s.a.begin(strings.Fields("podman " + command)...)
+		s.a.awaitHeld(answer)
+		s.cancelMove(id)
+		s.check(<-answer)
+		release()
+		s.aborted(moved())
+		sh.tally()
+		s.b.awaitEmpty()
+	}
+	s.equal("the copied file", sh.ask("$(ls /data/late)"), "/data/late")
+	s.a.restartsWell()
+}
+
+func TestAStopInTheFreezeAbortsTheMove(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun()
+	s.dial(id, 7).tally()
+	restored, release := s.b.holdAt("target: completed")
+	moved := s.beginMove(id, s.b)
+	restored()
+	s.a.run("podman", "stop", "--time", "100", "web")
+	release()
+	s.aborted(moved())
+	s.equal("its exit code", s.a.inspect("web", "{{.State.ExitCode}}"), "7")
+	s.b.awaitEmpty()
+	s.a.restartsWell()
+}
+
+func (s *site) cancelMove(id addr.ID) {
+	s.Helper()
+	s.check(s.store.CancelMove(s.Context(), client.CancelMoveRequest{ID: id, MoveID: s.task(id).Move.MoveID}))
+}
+
+func TestCommandsDuringTheCopy(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun("--stop-signal", "WINCH") // which the container ignores
+	sh := s.dial(id, 7)
+	during := func(command func()) error {
+		created, release := s.b.holdAt("target: created")
+		moved := s.beginMove(id, s.b)
+		created()
+		command()
+		release()
+		return moved()
+	}
+	s.refused(during(func() { s.a.run("podman", "kill", "--signal", "WINCH", "web") }), "told to stop")
+	s.b.awaitEmpty()
+	s.check(during(func() {
+		_, err := s.b.try("podman", "kill", "--signal", "HUP", "web")
+		s.refused(err, "has yet to arrive")
+	}))
+	sh.tally()
+	s.b.restartsWell()
+}
+
+func TestAMoveWaitsForConmonToLog(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun()
+	sh := s.dial(id, 7)
+	conmon := s.a.inspect("web", "{{.State.ConmonPid}}") // in the machine's own PID namespace
+	s.a.run("sh", "-c", "kill -STOP "+conmon)
+	s.a.prints("(stopped)", "cat", "/proc/"+conmon+"/status")
+	sh.do("echo unlogged >/proc/1/fd/1", "")
+	err := s.moveFirmly(id, s.b)
+	s.a.run("sh", "-c", "kill -CONT "+conmon)
+	s.refused(err, "conmon has yet to log")
+	s.b.awaitEmpty()
+	s.move(id, s.b)
+	s.equal("its log", s.b.run("podman", "logs", "web"), "serving\nunlogged")
+	s.b.restartsWell()
+}
+
+func TestAStandInStaysOutOfTheMemoryCgroupOfVersion1(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun("--memory", "64m")
+	s.move(id, s.b)
+	s.b.awaitSettled()
+	container := s.b.inspect("web", "{{.Id}}")
+	for _, group := range must(s.b.processes(standInWords)[0].Cgroups()) {
+		if slices.Contains(group.Controllers, "memory") && strings.Contains(group.Path, "libpod-"+container) {
+			t.Errorf("the stand-in is in %s", group.Path)
+		}
+	}
+	s.b.restartsWell()
+}
