@@ -42,7 +42,9 @@ func (c *Container) adopt(m *member, b bundle) (err error) {
 		if m.Config, err = m.record.Config(); err != nil {
 			return err
 		}
-		m.Config.Linux.Resources = b.Config.Linux.Resources
+		if err := m.takeLimits(b); err != nil {
+			return err
+		}
 	}
 	// runc would refuse these, as it runs in that namespace and takes it for the host's. Settings has their present values.
 	maps.DeleteFunc(m.Config.Linux.Sysctl, func(name, _ string) bool {

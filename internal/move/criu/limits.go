@@ -181,6 +181,23 @@ func (b bundle) checkLimitsUnchanged(pid int) error {
 	return err
 }
 
+// takeLimits gives an engine's container the limits that its source has now. A pod's twin keeps its own, since kubelet has made
+// those from the pod's spec and reports them. They differ if a resize was still pending at the source.
+func (m *member) takeLimits(source bundle) error {
+	if m.record.Pod == nil {
+		m.Config.Linux.Resources = source.Config.Linux.Resources
+		return nil
+	}
+	had, has := source.memoryLimit(), m.memoryLimit()
+	if has != 0 && (had == 0 || has < had) {
+		return mover.Obstacle{
+			Reason: fmt.Sprintf("container %s would get a lower memory limit than it has, of %d bytes", m.record.Pod.Name, has),
+			Remedy: "wait until its resize has been applied, or undo that",
+		}
+	}
+	return nil
+}
+
 // memoryLimit follows updateLimits. It returns zero if there is none.
 func (b bundle) memoryLimit() uint64 {
 	r := cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources))

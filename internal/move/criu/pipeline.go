@@ -206,6 +206,11 @@ func (p *Pipeline) copiers() (all []copier) {
 	for i, d := range p.departures {
 		all = append(all, d.copier(p.trees[i]))
 	}
+	for i, c := range all {
+		if c.throttle != nil {
+			all[i].throttle = sparingProbes(c.throttle, p.hasExec)
+		}
+	}
 	return all
 }
 

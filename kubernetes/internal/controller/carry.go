@@ -58,6 +58,16 @@ func (m *move) carry(ctx context.Context) error {
 		return err
 	}
 	err := m.request(ctx)
+	if client.OutcomeOf(err) == client.Aborted {
+		fellBack, unknown := m.fellBack(ctx)
+		if unknown != nil {
+			return unknown
+		}
+		if fellBack {
+			m.tryAgain("a standby could not carry it")
+			return nil
+		}
+	}
 	switch refusal, _ := errors.AsType[*client.Error](err); {
 	case err == nil:
 		m.arrived()

@@ -42,6 +42,7 @@ const workers = 1024
 type Store interface {
 	GetTask(context.Context, addr.ID) (client.Task, error)
 	ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error]
+	TaskHistory(context.Context, addr.ID) (client.History, error)
 	NameTask(context.Context, client.NameRequest) (addr.ID, error)
 	DeleteTasks(context.Context, client.DeleteRequest) (int, error)
 	DateRequestID(context.Context, string) (string, error)

@@ -116,16 +116,23 @@ func finished(p *corev1.Pod) bool {
 	return p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed
 }
 
-// deleteLostTasks clears up those of pods that have moved. One that has a checkpoint or an open move is not its to judge.
+// deleteLostTasks clears up those of pods that have moved.
 func (c *Controller) deleteLostTasks(ctx context.Context) error {
+	return c.deleteLostTasksIf(ctx, func(task client.Task) bool {
+		name, _, _ := strings.Cut(task.Name, "@")
+		return strings.HasSuffix(name, tagSuffix)
+	})
+}
+
+// deleteLostTasksIf leaves a task that has a checkpoint or an open move, which is not its to judge.
+func (c *Controller) deleteLostTasksIf(ctx context.Context, wasPods func(client.Task) bool) error {
 	var moves api.PodMoveList
 	if err := c.cache.List(ctx, &moves, kube.UnsafeDisableDeepCopy); err != nil {
 		return err
 	}
 	for task, err := range c.store.ListTasks(ctx, client.TaskFilter{State: client.TaskLost}) {
-		name, _, _ := strings.Cut(task.Name, "@")
 		moving := func(m api.PodMove) bool { return !m.Ended() && m.Status.Address == task.ID.Addr().String() }
-		if err == nil && strings.HasSuffix(name, tagSuffix) && task.CheckpointHost == "" && !slices.ContainsFunc(moves.Items, moving) {
+		if err == nil && wasPods(task) && task.CheckpointHost == "" && !slices.ContainsFunc(moves.Items, moving) {
 			_, err = c.store.DeleteTasks(ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: task.ID, Version: task.Version}}})
 		}
 		if err != nil {

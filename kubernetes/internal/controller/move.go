@@ -210,6 +210,12 @@ func (m *move) tryElsewhere(why string) {
 	m.enter(api.Undoing, why)
 }
 
+// tryAgain undoes a try that nothing is to blame for, and so does not count it.
+func (m *move) tryAgain(why string) {
+	m.Status.Tries++
+	m.enter(api.Undoing, why)
+}
+
 // giveUp undoes a move that another twin would not help.
 func (m *move) giveUp(why string) {
 	m.Status.Tries = 0

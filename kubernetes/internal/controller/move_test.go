@@ -57,6 +57,28 @@ func TestAMoveThatKeepsAbortingLeavesThePodAsItWas(t *testing.T) {
 	})
 }
 
+func TestAFallbackCostsNoTryAndBlamesNoNode(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.fallbacks, w.aborts = 2, tries-1
+		w.start()
+		w.run(40, nil)
+		if s := w.move().Status; s.Phase != api.Succeeded || len(s.FailedNodes) > tries-1 {
+			w.Errorf("the move is %+v", s)
+		}
+	})
+}
+
+func TestAMoveThatKeepsFallingBackEnds(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.fallbacks = 100
+		w.start()
+		w.run(60, nil)
+		if s := w.move().Status; s.Phase != api.Failed || len(w.history) != maxFallbacks+tries {
+			w.Errorf("after %d twins the move is %+v", len(w.history), s)
+		}
+	})
+}
+
 func TestAPodThatEndsInMidMoveLeavesNothing(t *testing.T) {
 	for name, end := range map[string]func(*world){
 		"lost": func(w *world) {

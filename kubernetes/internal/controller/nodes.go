@@ -3,14 +3,15 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
-	"sigs.k8s.io/controller-runtime/pkg/log"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 // This file keeps Kubernetes' nodes and the store's hosts in step, so that nodes can come and go with no perch command.
@@ -19,7 +20,7 @@ import (
 const cordonTaint, unreachableTaint = "perch.example/cordoned", "perch.example/unreachable"
 
 // rosterName is that of the ConfigMap whose keys are the hosts that have been seen to be nodes. A store may have other hosts,
-// and nothing else tells them from a node that was deleted while no controller ran.
+// and nothing else tells them from a node that was deleted while no controller ran. Its values are [podTasks].
 const rosterName = "perch-nodes"
 
 func (c *Controller) followNodes(ctx context.Context) error {
@@ -72,60 +73,40 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 	if err := c.api.Get(ctx, kube.ObjectKey{Namespace: c.Home, Name: rosterName}, roster); err != nil {
 		return err
 	}
-	names := map[string]string{}
+	isNode := map[string]bool{}
 	for _, node := range nodes {
-		if _, registered := hosts[node.Name]; registered {
-			names[node.Name] = ""
-		}
+		isNode[node.Name] = true
 	}
+	listPods := sync.OnceValues(func() (map[string][]*corev1.Pod, error) { return c.podsByNode(ctx) })
+	names, size := map[string]string{}, 0
 	var failed error
-	for name := range roster.Data {
-		_, isNode := names[name]
-		if h, registered := hosts[name]; registered && !isNode {
-			names[name] = "" // until the store no longer lists it
-			failed = errors.Join(failed, c.retire(ctx, h))
+	for _, name := range slices.Sorted(maps.Keys(hosts)) { // A name stays until the store no longer lists it.
+		h := hosts[name]
+		if _, wasNode := roster.Data[name]; !wasNode && !isNode[name] {
+			continue
+		}
+		names[name] = ""
+		if isNode[name] && !h.Unreachable {
+			continue
+		}
+		pods, err := listPods()
+		if err != nil {
+			return err
+		}
+		ofPods := parsePodTasks(roster.Data[name])
+		for _, p := range pods[name] {
+			ofPods.add(p.Status.PodIP)
+			if arrival, err := pod.ParseArrival(p.Annotations[pod.ArrivalKey]); err == nil { // A twin may have its task before it says so.
+				ofPods[arrival.Task] = true
+			}
+		}
+		if text := ofPods.String(); size+len(text) <= maxRosterBytes {
+			names[name], size = text, size+len(text)
+		}
+		hasWantedPod := len(pods[name]) > 0 && h.Tasks > 0 && h.State != client.HostOff // which Kubernetes has yet to give up
+		if !isNode[name] && !hasWantedPod {
+			failed = errors.Join(failed, c.retire(ctx, h, ofPods))
 		}
 	}
 	return errors.Join(failed, c.edit(ctx, roster, func() { roster.Data = names }))
-}
-
-// retire takes a deleted node's host out of the fleet, once its agent is silent and nothing on it is wanted. That frees
-// its address for the next machine.
-func (c *Controller) retire(ctx context.Context, h client.Host) error {
-	if !h.Unreachable && h.State != client.HostOff {
-		return nil
-	}
-	if err := c.api.Get(ctx, kube.ObjectKey{Name: h.Name}, new(corev1.Node)); !apierrors.IsNotFound(err) { // The cache may be behind.
-		return err
-	}
-	if h.State != client.HostOff {
-		if wanted, err := c.mayHoldWantedState(ctx, h); wanted || err != nil {
-			return err
-		}
-		request := client.SwitchOffManyRequest{Hosts: []string{h.Name}, ExpectedIncarnation: h.Incarnation, IfSilent: true, IfEmpty: h.Tasks == 0}
-		if _, err := c.store.SwitchOffHosts(ctx, request); err != nil {
-			return err
-		}
-	}
-	if err := c.store.RetireHosts(ctx, client.CordonRequest{Hosts: []string{h.Name}}); err != nil {
-		return err
-	}
-	log.FromContext(ctx).Info("retired the host of a deleted node", "node", h.Name, "tasks", h.Tasks)
-	return nil
-}
-
-// mayHoldWantedState reports whether a silent host has a pod that Kubernetes has yet to give up, or a lost task's checkpoint.
-// Its machine may only be cut off, and switching it off would end those for good.
-func (c *Controller) mayHoldWantedState(ctx context.Context, h client.Host) (bool, error) {
-	for task, err := range c.store.ListTasks(ctx, client.TaskFilter{State: client.TaskLost}) {
-		if err != nil || task.CheckpointHost == h.Name {
-			return true, err
-		}
-	}
-	if h.Tasks == 0 {
-		return false, nil
-	}
-	var pods corev1.PodList
-	err := c.cache.List(ctx, &pods, kube.UnsafeDisableDeepCopy)
-	return slices.ContainsFunc(pods.Items, func(p corev1.Pod) bool { return p.Spec.NodeName == h.Name && !p.Spec.HostNetwork }), err
 }

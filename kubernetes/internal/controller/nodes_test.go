@@ -10,9 +10,11 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/fake"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/kubernetes/api"
 	"perch.example/perch/kubernetes/internal/settings"
@@ -22,7 +24,7 @@ import (
 type fleet struct {
 	Store
 	hosts map[string]client.Host
-	lost  []client.Task
+	tasks []client.Task
 }
 
 func yieldAll[T any](all []T) iter.Seq2[T, error] {
@@ -35,12 +37,22 @@ func (f *fleet) ListHosts(context.Context, client.HostFilter) iter.Seq2[client.H
 	return yieldAll(slices.Collect(maps.Values(f.hosts)))
 }
 
-func (f *fleet) ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error] {
-	return yieldAll(f.lost)
+func (f *fleet) ListTasks(_ context.Context, filter client.TaskFilter) iter.Seq2[client.Task, error] {
+	return yieldAll(slices.DeleteFunc(slices.Clone(f.tasks), func(t client.Task) bool {
+		return filter.State != "" && t.State != filter.State || filter.Host != "" && t.Host != filter.Host
+	}))
+}
+
+func (f *fleet) DeleteTasks(_ context.Context, r client.DeleteRequest) (int, error) {
+	f.tasks = slices.DeleteFunc(f.tasks, func(t client.Task) bool { return t.ID == r.Tasks[0].ID })
+	return 1, nil
 }
 
 func (f *fleet) SwitchOffHosts(_ context.Context, r client.SwitchOffManyRequest) (client.SwitchedOff, error) {
 	f.hosts[r.Hosts[0]] = client.Host{Name: r.Hosts[0], State: client.HostOff}
+	for i := range f.tasks {
+		f.tasks[i].State, f.tasks[i].Host = client.TaskLost, ""
+	}
 	return client.SwitchedOff{}, nil
 }
 
@@ -50,15 +62,22 @@ func (f *fleet) RetireHosts(_ context.Context, r client.CordonRequest) error {
 }
 
 func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
+	scheme := runtime.NewScheme()
+	if err := corev1.AddToScheme(scheme); err != nil {
+		t.Fatal(err)
+	}
+	api.AddToScheme(scheme)
 	for name, c := range map[string]struct {
 		host                 client.Host
 		wasNode, isNode, pod bool
 		checkpoint           bool
+		hadPod, otherTask    bool
 		retired              bool
 		taint                string
 	}{
 		"a deleted node":                 {host: client.Host{Unreachable: true}, wasNode: true, retired: true},
-		"one whose pods have been too":   {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, retired: true},
+		"one whose pods have been too":   {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, hadPod: true, retired: true},
+		"one with a task of no pod's":    {host: client.Host{Unreachable: true, Tasks: 2}, wasNode: true, hadPod: true, otherTask: true},
 		"one that is off":                {host: client.Host{State: client.HostOff}, wasNode: true, retired: true},
 		"one that still has a pod":       {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, pod: true},
 		"one that has a checkpoint":      {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, checkpoint: true},
@@ -70,7 +89,7 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 	} {
 		w, ctx := &world{T: t}, t.Context()
 		store := &fleet{hosts: map[string]client.Host{"n": {Name: "n"}}}
-		server := fake.NewClientBuilder().WithObjects(&corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}).Build()
+		server := fake.NewClientBuilder().WithScheme(scheme).WithObjects(&corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}).Build()
 		follow := func() { w.must((&Controller{store: store, api: server, cache: server}).followNodes(ctx)) } // a new controller each time
 		node := &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "n"}}
 		if c.wasNode {
@@ -80,11 +99,20 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		if c.wasNode && !c.isNode {
 			w.must(server.Delete(ctx, node))
 		}
-		if c.pod {
-			w.must(server.Create(ctx, &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}}))
+		p := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}, Status: corev1.PodStatus{PodIP: address}}
+		if c.pod || c.hadPod {
+			w.must(server.Create(ctx, p))
+			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 7}, Host: "n"})
+			follow()
+		}
+		if c.hadPod {
+			w.must(server.Delete(ctx, p))
+		}
+		if c.otherTask {
+			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 8}, Host: "n"})
 		}
 		if c.checkpoint {
-			store.lost = []client.Task{{CheckpointHost: "n"}}
+			store.tasks = append(store.tasks, client.Task{State: client.TaskLost, CheckpointHost: "n"})
 		}
 		c.host.Name = "n"
 		store.hosts["n"] = c.host
@@ -96,6 +124,9 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		}
 		if left, stays := store.hosts["n"]; stays == c.retired || stays && left.State != c.host.State || taints != c.taint {
 			t.Errorf("%s: the hosts are %+v, and the node has the taints %q", name, store.hosts, taints)
+		}
+		if c.retired && len(store.tasks) > 0 {
+			t.Errorf("%s: it has left the tasks %+v", name, store.tasks)
 		}
 	}
 }

@@ -57,8 +57,7 @@ func (m *move) place(ctx context.Context) error {
 
 // remake replaces a twin that is outdated, which costs no try.
 func (m *move) remake() {
-	m.Status.Tries++
-	m.enter(api.Undoing, "it was changed while its twin got ready")
+	m.tryAgain("it was changed while its twin got ready")
 }
 
 func (m *move) newTwin() (*corev1.Pod, error) {

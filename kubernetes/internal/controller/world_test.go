@@ -52,7 +52,10 @@ type world struct {
 	requests map[string]error
 	aborts   int // how many moves will
 	moves    int
-	maxStall time.Duration // of the last request
+	// fallbacks is how many moves will abort after a fallback, which history then has.
+	fallbacks int
+	history   []client.Change
+	maxStall  time.Duration // of the last request
 	// copying is called in each move, which then takes a second unless it is cancelled.
 	copying   func()
 	open      atomic.Pointer[client.OpenMove]
@@ -177,6 +180,10 @@ func (w *world) ListTasks(_ context.Context, f client.TaskFilter) iter.Seq2[clie
 	}
 }
 
+func (w *world) TaskHistory(context.Context, addr.ID) (client.History, error) {
+	return client.History{Changes: w.history}, nil
+}
+
 func (w *world) CancelMove(context.Context, client.CancelMoveRequest) error {
 	w.cancelled.Store(true)
 	return nil
@@ -211,6 +218,12 @@ func (w *world) Move(_ context.Context, r client.MoveRequest) (client.Moved, err
 			defer w.open.Store(nil)
 			w.copying()
 			time.Sleep(time.Second)
+		}
+		if w.fallbacks > 0 {
+			w.fallbacks--
+			w.history = append(w.history, client.Change{Cause: client.Fallback, RequestID: r.RequestID, Time: time.Now()})
+			w.requests[r.RequestID] = &client.Error{Outcome: client.Aborted, Detail: "no twin waits"}
+			return w.requests[r.RequestID]
 		}
 		if w.aborts--; w.cancelled.Swap(false) || w.aborts >= 0 || at < 0 {
 			w.requests[r.RequestID] = &client.Error{Outcome: client.Aborted, Detail: "the restore failed"}
