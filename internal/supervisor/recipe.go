@@ -41,7 +41,9 @@ type Recipe struct {
 // startFirst starts the program for `perch run`, and notes its recipe.
 func (s *supervisor) startFirst() error {
 	cmd := exec.Command(s.Args[0], s.Args[1:]...)
-	dir, _ := os.Getwd() // one that has been removed fails the recipe's check
+	// os.Getwd would keep the links in $PWD, which may lead elsewhere on another host. A directory that has been removed
+	// fails the recipe's check.
+	dir, _ := syscall.Getwd()
 	r := &Recipe{
 		Stopping: s.Stopping, Path: []byte(cmd.Path), Dir: []byte(dir), User: s.User, Umask: unix.Umask(0o077),
 		Args: []byte(strings.Join(s.Args, "\x00")), Env: []byte(strings.Join(os.Environ(), "\x00")),

@@ -690,3 +690,6 @@ zero-address-cannot-be-read-back: missed-case
 slow-start-makes-a-deadline-restart-a-task: guess
 passed-obstacle-makes-a-drain-restart-a-container: guess
 deadline-waits-twice-for-a-hung-target: missed-case
+guides-second-restore-takes-the-first-ones-backup: interface
+cold-move-starts-a-program-in-another-directory: platform
+cold-move-loses-a-program-whose-module-the-target-lacks: missed-case

@@ -337,6 +337,11 @@ bugs:
     text: >-
       A freeze is reported as too short if an agent restarts during it, or if the release is slow to reach the target.
     scripts: [agents-restart-hides-a-long-freeze, late-release-hides-a-long-freeze]
+  - name: drain-restarts-a-program-that-its-target-cannot-start
+    kind: wrong answer
+    text: >-
+      A dry run calls a program `cold` though the target lacks the directory in which it was started. The drain then restarts it three times, and moves nothing. Create that directory there.
+    scripts: [drain-restarts-a-program-that-its-target-cannot-start]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -733,6 +738,11 @@ bugs:
     text: >-
       `--allow-cold` lifts the default limit of 2 s on stalls also for a task that forbids cold moves. Set `--max-stall`.
     scripts: [allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it]
+  - name: given-up-source-of-a-cold-move-starts-its-copy
+    kind: other promise
+    text: >-
+      If a source's agent dies in a cold move's stop, and the task is restarted elsewhere, the agent's return starts the old copy for a moment. On shared storage that runs beside the live one.
+    scripts: [given-up-source-of-a-cold-move-starts-its-copy]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

@@ -166,3 +166,14 @@ func TestTheLatestFileGoesByTimelineAndIsOfOneStore(t *testing.T) {
 		t.Errorf("of two stores' files it chose %s", path)
 	}
 }
+
+func TestALaterCopyInsideAnEarlierIsNotPassedOver(t *testing.T) {
+	dir := t.TempDir()
+	follow(t, dir, call{newHistory(1, 9).snapshot(0)})
+	later := filepath.Join(dir, "backup")
+	must(0, os.Mkdir(later, 0o700))
+	follow(t, later, call{newHistory(1, 10).snapshot(0)})
+	if path, _, err := Latest(dir); err == nil {
+		t.Errorf("it chose %s", path)
+	}
+}

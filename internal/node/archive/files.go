@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -104,9 +105,21 @@ func Latest(dir string) (path string, aside []string, err error) {
 	}
 	switch {
 	case path != "":
-		return path, aside, nil
+		return path, aside, refuseNested(dir)
 	case len(aside) > 0:
 		return "", nil, fmt.Errorf("the latest backups were all set aside, such as %s; name the file that you want", aside[len(aside)-1])
 	}
 	return "", nil, fmt.Errorf("%s is a directory, and holds no continuous backup", dir)
+}
+
+// refuseNested fails if a directory has backups one level down too. `cp -r` puts a later copy there if an earlier one exists,
+// and restoring the earlier would lose all that lies between.
+func refuseNested(dir string) error {
+	nested, err := fs.Glob(os.DirFS(dir), "*/*"+suffix)
+	for _, path := range nested {
+		if fileName.MatchString(filepath.Base(path)) {
+			return fmt.Errorf("%s has backups of its own, and so has %s; name the file that you want", dir, filepath.Join(dir, filepath.Dir(path)))
+		}
+	}
+	return err
 }

@@ -18,7 +18,7 @@ import (
 //
 // Any other directory is the machine's. If the program has changed it, the target must share it. If it has read it, the
 // target must have equal files, and the names beside them. Of the system's files, only those that it holds open count.
-// But a program that starts afresh will read its settings again, so for a cold move those must exist.
+// But a program that starts afresh will read its settings and locally installed code again, so for a cold move those must exist.
 
 // maxCopiedInput is the largest file in a common directory that is copied though the program only reads it.
 const maxCopiedInput = 1 << 20
@@ -31,9 +31,10 @@ const countersDirs = "/tmp/hsperfdata_*"
 
 var (
 	systemDirs = []string{"/bin", "/boot", "/etc", "/lib", "/lib32", "/lib64", "/nix", "/run", "/sbin", "/snap", "/usr", "/var/cache", "/var/lib/sss"}
-	// Among those, dataDirs may hold a program's data, and settingsDirs what it needs in order to start.
+	// Among those, dataDirs may hold a program's data, and settingsDirs what it needs in order to start. No package
+	// manager fills those, so a target may well lack a file there.
 	dataDirs     = []string{"/usr/local/var", "/var/cache"}
-	settingsDirs = []string{"/etc", "/usr/local/etc"}
+	settingsDirs = []string{"/etc", "/usr/local"}
 	// Each machine has its own files in logDir, under the same names.
 	logDir = "/var/log"
 	// A link to one of scratchDirs, or of temporaryDirs, is taken to mean the machine's.
@@ -56,7 +57,9 @@ func matchesAny(patterns []string, path string) bool {
 
 func isSystems(path string) bool { return withinAny(path, systemDirs) }
 
-func isSettings(path string) bool { return withinAny(path, settingsDirs) }
+func isSettings(path string) bool {
+	return withinAny(path, settingsDirs) && filepath.Base(path) != cacheDir
+}
 
 func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
 
