@@ -364,3 +364,27 @@ func TestAWholeBurstLeavesADeadGateway(t *testing.T) {
 		t.Errorf("%d datagrams of 40 left", times)
 	}
 }
+
+// What leaves a dead gateway is sent anew, so it can be dropped with the rest of its task's flood.
+func TestAFloodThatIsBeingDroppedLeavesDeadGateways(t *testing.T) {
+	r, heard := withGateways(t)
+	acme := addr.Mapping{ID: 9, Locator: hostC, Version: 13, Epoch: 1}
+	r.order(hostC, wire.Order{Op: wire.OpStart, Task: acme, Tenant: "acme"})
+	neighbour := r.hosts[hostC].guests[acme.ID].port
+	dead, _ := heard("first")
+	for round := range 4 {
+		r.delayEchoes(0, dead)
+		for i := range 40_000 {
+			if i%200 == 0 {
+				neighbour.Send(r.now, acme.ID, []byte("?"))
+				r.hosts[hostC].guests[peer.ID].port.Send(r.now, peer.ID, []byte(segment("")))
+			}
+			r.sendOutside(udp, "x")
+			r.run(100 * time.Microsecond)
+		}
+		dead = hostA + hostB - dead
+		if n := r.hosts[hostC].Stats().Failovers; n <= uint64(round) {
+			t.Fatalf("%d deaths took %d failovers", round+1, n)
+		}
+	}
+}

@@ -15,4 +15,7 @@ The limit could also be passed, since one short packet made way for a long one.
 
 **Test.** `TestALonePacketIsProbedThoughItsLaneIsFull` panicked before.
 
+**A second panic** came to light in a reading of the same path. When a gateway dies, its datagrams are sent anew by the next, and the code took
+it that each joins a flight. One that is dropped as part of a flood does not. `TestAFloodThatIsBeingDroppedLeavesDeadGateways` panicked before.
+
 **Cost.** None.

@@ -119,9 +119,13 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 	l.endFlight(f)
 	l.counters.Failovers++
 	for i, payload := range payloads {
-		if to := t.sendOutside(now, payload); to != 0 && mindsRepeats(payload) {
-			p := t.find(to, l.path.clock.read(now))
-			t.noteOffer(left[i], p.flight.offer(p.sent)) // every outward packet joins a flight
+		to := t.sendOutside(now, payload)
+		if to == 0 || !mindsRepeats(payload) {
+			continue
+		}
+		// Every outward packet joins a flight, unless it is dropped as part of a flood.
+		if p := t.find(to, l.path.clock.read(now)); p.flight != nil {
+			t.noteOffer(left[i], p.flight.offer(p.sent))
 		}
 	}
 	return true
