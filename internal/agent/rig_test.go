@@ -82,6 +82,7 @@ type rigGuest struct {
 	peerDeleted bool
 	stopped     StopReason
 	rests       int
+	takeOver    func(payload string) bool // nil if it resends nothing
 }
 
 func newRig(t testing.TB) *rig { return newRigAt(t, version.Latest) }

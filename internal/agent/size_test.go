@@ -52,6 +52,20 @@ func TestPacketsShrinkWithTheirWayAndGrowAgain(t *testing.T) {
 	}
 }
 
+// TCP times out after 0.2, 0.6 and 1.4 s, and its repeat is cut to what the way then takes.
+func TestASegmentThatNoLongerFitsHoldsUpNoRepeat(t *testing.T) {
+	r := newRig(t)
+	r.mtu = 9000
+	r.sendBulk(time.Second)
+	r.narrow(1400)
+	r.say(segmentAt(100_000, strings.Repeat("y", 8000)))
+	r.run(1400 * time.Millisecond)
+	r.say(segmentAt(100_000, "shorter"))
+	if r.run(10 * time.Millisecond); r.heard(mover, "shorter") != 1 {
+		t.Error("the repeat has not come")
+	}
+}
+
 func TestWhatOneHostTakesSaysNothingOfTheNext(t *testing.T) {
 	r := newRig(t)
 	r.mtu = 9000

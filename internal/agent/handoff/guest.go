@@ -182,9 +182,9 @@ func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {
 	return p.task.slot.Congestion(now, to)
 }
 
-// Waiting reports whether the host still awaits an overdue receipt from a task, or is too far behind its input to know.
-// A packet that is sent again then does no good.
-func (p *Port) Waiting(now time.Time, to addr.ID) bool { return p.task.slot.Waiting(now, to) }
+// Settled returns a time before which all that was sent to a task has been answered, or is lost. The host still awaits
+// receipts for later packets, or is too far behind its input to know, so it does no good to send those again.
+func (p *Port) Settled(now time.Time, to addr.ID) time.Time { return p.task.slot.Settled(now, to) }
 
 // Parked reports whether packets of the task wait for the routers to name the gateways.
 func (p *Port) Parked() bool { return p.task.slot.Parked() }

@@ -64,7 +64,7 @@ type Slot interface {
 	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)
 	Congestion(now time.Time, to addr.ID) time.Duration
-	Waiting(now time.Time, to addr.ID) bool
+	Settled(now time.Time, to addr.ID) time.Time
 	// Parked reports whether packets of the task wait for the routers to name the gateways.
 	Parked() bool
 	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))

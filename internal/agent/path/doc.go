@@ -47,6 +47,8 @@
 // the usual way once a later one has a receipt, and 8 ms or a round trip and 4 ms have passed. Silence draws two probes
 // at that pace, and then the retries above. A stream's packet is kept for 800 ms, or while its host is late. A TCP
 // segment is kept for 2 minutes, with a probe each second, and all that an outage lost follow the first receipt.
+// It is forgotten once its acknowledgement or a reset has passed. One that is 500 ms old, or no longer fits, goes again
+// only by its task's Resender, which knows the socket (connections.go).
 //
 // Until its receipt the packet has no other owner. If its transport sends it again, that repeat ends here, and at most a
 // copy under the old number takes its place (repeats.go).

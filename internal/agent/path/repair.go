@@ -26,18 +26,22 @@ const (
 	quickProbes = 2
 	// maxRepairs is how often a packet is sent again for having been overtaken.
 	maxRepairs = 3
-	// repairBatch packets are sent again at a time, since it may be only their receipt that was lost.
-	repairBatch = 8
+	// repairBatch packets are sent again at a time, since it may be only their receipt that was lost. After an outage
+	// the batch grows with the receipts, as in slow start, up to mostBatch.
+	repairBatch, mostBatch = 8, 256
 )
 
 // A registry is the packets to one peer that await receipts.
 type registry struct {
-	peer      *peer
-	packets   []*packet // in the order of their latest sending; never empty
-	overtaken int       // so many of the first were sent before one that has arrived
-	probes    int       // since the last receipt
-	probed    time.Time
-	timer     timer.Timer
+	peer       *peer
+	packets    []*packet // in the order of their latest sending; never empty
+	overtaken  int       // so many of the first were sent before one that has arrived
+	probes     int       // since the last receipt
+	probed     time.Time
+	reached    time.Time // the latest first sending of a packet that has a receipt
+	handedBack bool      // the last probe was left to a Resender
+	earned     int       // packets that receipts have paid for since the last repairs
+	timer      timer.Timer
 }
 
 var registryPool sync.Pool
@@ -61,7 +65,7 @@ func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
 		r = newRegistry(p)
 		l.waits.Set(&r.timer, now.Add(l.receiptWait(now, p)))
 	}
-	c := newPacket(now, m)
+	c := newPacket(now, p, m)
 	r.makeRoom(c)
 	// Linux would drop this copy for its old clock, once the sender has repeated an earlier segment. No agent resends for an outsider.
 	if wire.WayOf(c.payload) == wire.Inward {
@@ -102,7 +106,7 @@ func (r *registry) makeRoom(c *packet) {
 	for freed := 0; freed < c.cost() && len(r.packets) > 0 && r.full(); {
 		oldest := r.remove(0)
 		freed += oldest.cost()
-		packetPool.Put(oldest)
+		oldest.free()
 	}
 }
 
@@ -144,7 +148,7 @@ func (r *registry) count(c *packet, n int) {
 func (r *registry) discard(unwanted func(*packet) bool) {
 	for i := len(r.packets) - 1; i >= 0; i-- {
 		if unwanted(r.packets[i]) {
-			packetPool.Put(r.remove(i))
+			r.remove(i).free()
 		}
 	}
 }
@@ -187,6 +191,10 @@ func (l *Lane) takeReceipt(now time.Time, p *peer, m *wire.Data) {
 		if first.IsZero() {
 			first = c.sent
 		}
+		r.reached = latest(r.reached, c.born)
+		if c.sent.Sub(c.born) >= renumberAfter {
+			r.earned = min(r.earned+2, mostBatch)
+		}
 		if left < r.overtaken {
 			r.overtaken--
 		} else {
@@ -194,7 +202,7 @@ func (l *Lane) takeReceipt(now time.Time, p *peer, m *wire.Data) {
 		}
 		unmatched--
 		r.count(c, -1)
-		packetPool.Put(c)
+		c.free()
 	}
 	if left == read {
 		return
@@ -218,7 +226,10 @@ func (r *registry) probeDue(wait time.Duration) time.Time {
 	if r.probed.After(last) {
 		last = r.probed
 	}
-	if r.probes >= quickProbes {
+	switch {
+	case r.awaitsResender():
+		wait += maxWait
+	case r.probes >= quickProbes:
 		wait = streamBackoff
 	}
 	return last.Add(wait)
@@ -236,19 +247,19 @@ func (l *Lane) review(now time.Time, r *registry) {
 	}
 }
 
-// latest keeps a timer from being set in the past.
-func latest(now, due time.Time) time.Time {
-	if due.Before(now) {
-		return now
+// latest returns the later of two times. With the present as one, it keeps a timer from being set in the past.
+func latest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return a
 	}
-	return due
+	return b
 }
 
 // repair follows a wait that has left packets without receipts.
 func (l *Lane) repair(now time.Time, r *registry) {
 	p := r.peer
 	host := l.lateHost(now, p)
-	r.discard(func(c *packet) bool { return c.expired(now, host) })
+	r.discard(func(c *packet) bool { return c.obsolete() || c.expired(now, host) })
 	if host.delay > 0 {
 		r.markPassed(host)
 	}
@@ -264,12 +275,21 @@ func (l *Lane) repair(now time.Time, r *registry) {
 	if r.overtaken == 0 && !now.Before(r.probeDue(wait)) {
 		l.probe(now, r)
 	}
-	for n := 0; r.overtaken > 0 && now.Sub(r.packets[0].sent) >= wait; n++ {
-		if n == repairBatch {
+	batch := max(repairBatch, r.earned)
+	r.earned = 0
+	for r.overtaken > 0 && now.Sub(r.packets[0].sent) >= wait {
+		if batch == 0 {
 			l.waits.Set(&r.timer, now.Add(wait))
 			return
 		}
-		l.replace(now, r, r.remove(0))
+		c := r.remove(0)
+		afresh := l.outdated(now, p, c) || c.repairs > 0 && wire.WayOf(c.payload) == wire.Inward // see replace
+		if afresh && p.handBack(now, c) {                                                        // its Resender has a pace of its own
+			c.free()
+			continue
+		}
+		l.replace(now, r, c)
+		batch--
 	}
 	l.review(now, r)
 }
@@ -288,18 +308,23 @@ func (c *packet) expired(now time.Time, host lateHost) bool {
 	}
 }
 
+// outdated reports whether a packet is a TCP segment that a plain copy would not do for.
+func (l *Lane) outdated(now time.Time, p *peer, c *packet) bool {
+	return wire.IsIP(c.payload) && now.Sub(c.sent) >= renumberAfter || !l.fits(now, p, c)
+}
+
 // replace deals with a packet that was lost.
 func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 	c.repairs++
 	switch {
-	case c.repairs > maxRepairs:
-		packetPool.Put(c)
+	case c.repairs > maxRepairs, !l.fits(now, r.peer, c):
+		c.free()
 	case now.Sub(c.sent) >= renumberAfter && !wire.IsIP(c.payload): // a long queue has dropped it, and a stream gets no packet twice
 		l.repeat(now, r, c, 0)
 	case now.Sub(c.sent) >= renumberAfter: // that, or an outage has ended
 		l.renumber(now, r.peer, c)
 	case !l.repairs.spend(now):
-		packetPool.Put(c)
+		c.free()
 	case c.repairs > 1 && wire.WayOf(c.payload) == wire.Inward: // a gateway's many senders soon move a window past a number
 		l.renumber(now, r.peer, c)
 	default:
@@ -310,13 +335,14 @@ func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 // probe sends the latest packet again. Its receipt will show which others were lost.
 func (l *Lane) probe(now time.Time, r *registry) {
 	p, last := r.peer, len(r.packets)-1
-	r.probes, r.probed = r.probes+1, now
-	clock, c := l.path.clock.read(now), r.packets[last]
+	clock, c, unsent := l.path.clock.read(now), r.packets[last], r.awaitsResender()
+	r.probes, r.probed, r.handedBack = r.probes+1, now, false
 	switch {
-	case now.Sub(c.sent) >= renumberAfter:
-		if p.slot.state == running && wire.IsIP(c.payload) {
-			l.renumber(now, p, r.remove(last))
+	case l.outdated(now, p, c):
+		if p.slot.state == running {
+			l.probeAfresh(now, r, unsent)
 		}
+	case now.Sub(c.sent) >= renumberAfter: // a stream sends its own
 	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
 	default:
 		if r.probes > 1 { // the way was trusted, and is no longer
@@ -327,6 +353,29 @@ func (l *Lane) probe(now time.Time, r *registry) {
 			l.repeat(now, r, r.remove(last), wire.FlagAsk)
 		}
 	}
+}
+
+// probeAfresh is probe for an outdated segment. It hands back that segment's connection, or all connections, and what
+// the Resender then sends is the probe.
+func (l *Lane) probeAfresh(now time.Time, r *registry, all bool) {
+	p, c := r.peer, r.remove(len(r.packets)-1)
+	r.handedBack = p.handBack(now, c)
+	switch {
+	case r.handedBack:
+		// The connection's other segments must go too, or they would absorb what the Resender sends.
+		r.discard(func(other *packet) bool { return (all || other.connection == c.connection) && p.handBack(now, other) })
+		c.free()
+	case l.fits(now, p, c):
+		l.renumber(now, p, c)
+	default:
+		c.free()
+	}
+}
+
+// awaitsResender reports whether the last probe was left to a Resender, which has sent nothing since. If that lasts,
+// the connection had ended.
+func (r *registry) awaitsResender() bool {
+	return r.handedBack && r.packets[len(r.packets)-1].sent.Before(r.probed)
 }
 
 // asData returns what a flight needs of a registered packet.
@@ -352,10 +401,10 @@ func (l *Lane) usualAttempt(now time.Time, p *peer) attempt {
 	return a
 }
 
-// renumber sends a TCP segment as if its task had done so again. Its peer's window may have passed its number, or
-// another gateway may take it now.
+// renumber sends a TCP segment that no Resender takes, as if its task had done so again. Its peer's window may have passed
+// its number, or another gateway may take it now.
 func (l *Lane) renumber(now time.Time, p *peer, c *packet) {
-	defer packetPool.Put(c)
+	defer c.free()
 	t, to := p.slot, p.id
 	if t.state != running {
 		return

@@ -23,12 +23,12 @@ func (t *slot) absorbs(now time.Time, to addr.ID, payload []byte) bool {
 		return false
 	}
 	r, host := p.registry, l.lateHost(now, p)
-	i := slices.IndexFunc(r.packets[r.overtaken:], func(c *packet) bool { return wire.Repeats(payload, c.payload) })
+	i := slices.IndexFunc(r.packets[r.overtaken:], func(c *packet) bool { return wire.Repeats(payload, c.payload) && !c.obsolete() })
 	if i < 0 {
 		return false
 	}
 	c := r.packets[r.overtaken+i]
-	if c.expired(now, host) {
+	if c.expired(now, host) || !l.fits(now, p, c) {
 		return false
 	}
 	l.counters.Absorbed++
@@ -52,10 +52,13 @@ func (l *Lane) probeForTransport(now time.Time, p *peer, c *packet) {
 	l.keep(now, p, c.asData(), a, answered) // the repeat would have begun a search
 }
 
-func (t *slot) Waiting(now time.Time, to addr.ID) bool {
+func (t *slot) Settled(now time.Time, to addr.ID) time.Time {
 	if t.lane.backlog(now) >= overdueAfter {
-		return true
+		return time.Time{}
 	}
 	p := t.peers.byID.Get(to)
-	return p != nil && p.registry.overdue(now)
+	if p == nil || !p.registry.overdue(now) {
+		return now
+	}
+	return p.registry.reached.Add(-overdueAfter) // an acknowledgement may come later than its receipt
 }

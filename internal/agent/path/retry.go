@@ -34,12 +34,15 @@ type packet struct {
 	number     tick
 	born, sent time.Time // its first sending, and the one that its round trip counts from
 	payload    []byte
+	connection *connection // nil unless it is a TCP segment that can be acknowledged
+	end        uint32      // the acknowledgement that covers it
 }
 
-func newPacket(now time.Time, m *wire.Data) *packet {
+func newPacket(now time.Time, p *peer, m *wire.Data) *packet {
 	c := packetPool.Get().(*packet)
 	c.flags, c.registered, c.repairs, c.number = m.Flags&wire.FlagProbe, m.Registered, 0, m.Number
 	c.born, c.sent, c.payload = now, now, append(c.payload[:0], m.Payload...)
+	c.joinConnection(p)
 	return c
 }
 
@@ -116,7 +119,7 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 		l.discard(f, 1)
 	}
 	if len(f.packets) < most && l.kept < maxKept && p.slot.kept < maxKept/2 {
-		f.packets = append(f.packets, newPacket(now, m))
+		f.packets = append(f.packets, newPacket(now, p, m))
 		l.kept++
 		p.slot.kept++
 	}
@@ -145,11 +148,22 @@ func (l *Lane) discard(f *flight, n int) { l.discardRange(f, 0, n) }
 
 func (l *Lane) discardRange(f *flight, from, to int) {
 	for _, c := range f.packets[from:to] {
-		packetPool.Put(c)
+		c.free()
 	}
 	f.packets = slices.Delete(f.packets, from, to)
 	l.kept -= to - from
 	f.peer.slot.kept -= to - from
+}
+
+// discardObsolete frees a flight's segments that are of no more use, and reports whether it had nothing else.
+func (l *Lane) discardObsolete(f *flight) (emptied bool) {
+	had := len(f.packets)
+	for i := had - 1; i >= 0; i-- {
+		if f.packets[i].obsolete() {
+			l.discardRange(f, i, i+1)
+		}
+	}
+	return had > 0 && len(f.packets) == 0
 }
 
 func (l *Lane) endFlight(f *flight) {
@@ -165,6 +179,10 @@ func (l *Lane) retry(now time.Time, f *flight) {
 	p, clock := f.peer, l.path.clock.read(now)
 	if w, _ := l.way(now, p); w == f.last.way && p.slot.present() && !f.outsider.IsValid() && l.lateHost(now, p).holds(f.since) {
 		l.waits.Set(&f.timer, now.Add(overdueAfter))
+		return
+	}
+	if l.discardObsolete(f) {
+		l.endFlight(f)
 		return
 	}
 	for len(f.packets) > 0 && now.Sub(f.packets[0].sent) >= retryFor {
@@ -374,7 +392,7 @@ func (l *Lane) land(now time.Time, f *flight, m *wire.Data, searched bool) {
 		case c.number == m.Echo && !m.EchoOfRetry:
 			l.measure(now, p, m.Echo, max(now.Sub(c.sent)-m.Waited, 0))
 			astray = astray && found.way.host != f.last.way.host
-		case c.number != m.Echo && astray && spend(now, found.routers+1, 0):
+		case c.number != m.Echo && astray && !c.obsolete() && spend(now, found.routers+1, 0):
 			l.resend(p, c, 0, found)
 		}
 	}

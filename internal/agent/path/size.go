@@ -51,12 +51,27 @@ func (t *slot) RoomTo(now time.Time, to addr.ID, bytes int) int {
 	if s.bytes >= sizeProbeAfter && clock >= s.probed+ticks(sizeProbeEvery) && t.state == running {
 		l.probeSizes(clock, p)
 	}
-	for _, z := range s.sizes {
+	return p.provenRoom(clock)
+}
+
+// provenRoom returns the longest payload that is known to reach the host of the peer's sizing.
+func (p *peer) provenRoom(clock tick) int {
+	room := p.slot.PayloadRoom()
+	for _, z := range p.sizing.sizes {
 		if clock < z.until && p.mode == direct {
 			room = max(room, z.room)
 		}
 	}
 	return room
+}
+
+// fits reports whether a kept packet is no longer than a new one could be.
+func (l *Lane) fits(now time.Time, p *peer, c *packet) bool {
+	if len(c.payload) <= p.slot.PayloadRoom() || p.sizing == nil {
+		return true
+	}
+	w, _ := l.way(now, p)
+	return w.host == p.sizing.host && w.twins == [2]addr.Locator{} && len(c.payload) <= p.provenRoom(l.path.clock.read(now))
 }
 
 func (l *Lane) probeSizes(clock tick, p *peer) {

@@ -77,6 +77,18 @@ func TestOnlyTheAnswerToARepeatedSYNLosesItsEcho(t *testing.T) {
 	}
 }
 
+func TestAGatewayKnowsTheSegmentsThatCouldOpenAConnectionAgain(t *testing.T) {
+	h := new(handshakes)
+	header := segment.Header{From: netip.AddrPortFrom(outsider, 40000), To: netip.AddrPortFrom(self.Addr(), 80), Flags: segment.SYN, Seq: 7}
+	h.note(header.Build().Packet)
+	for seq, want := range map[uint32]bool{7: false, 8: true, 11: true, 12: false} {
+		header.Flags, header.Seq = segment.ACK, seq
+		if got := h.opens(header.Build(1).Packet); got != want {
+			t.Errorf("at %d after a SYN at 7: %v", seq, got)
+		}
+	}
+}
+
 func FuzzGateway(f *testing.F) {
 	for seed := range uint64(4) {
 		_, p, o := someLarge(seed, 8)

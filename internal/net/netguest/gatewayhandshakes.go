@@ -4,7 +4,9 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/segment"
 )
 
@@ -35,6 +37,28 @@ func (h *handshakes) note(packet []byte) {
 		}
 		slot.Store(mark)
 	}
+}
+
+// opens reports whether a packet from outside is the first of its connection after the SYN, which a listener would take
+// for a SYN cookie. Linux lets that be numbered up to three bytes late.
+func (h *handshakes) opens(packet []byte) bool {
+	const slack = 3
+	s, ok := segment.Parse(packet)
+	if !ok || s.Has(segment.SYN|segment.RST) {
+		return false
+	}
+	for late := range uint32(slack + 1) {
+		if slot, mark := h.find(s.From(), s.To(), s.Seq()-1-late); slot.Load()&^repeatedBit == mark {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeOver implements path.Resender. A gateway need not see a connection end, since the answers may leave by another. So it
+// leaves a segment that could open the connection a second time to its sender's timer.
+func (q *queue) TakeOver(_ time.Time, peer addr.ID, payload []byte, _ time.Time) bool {
+	return q.gateway.handshakes.opens(appendUnpacked(nil, q.port.ID(), peer, payload))
 }
 
 // withoutEcho returns a sealed copy of a packet that accepts a repeated SYN, and nil for any other.

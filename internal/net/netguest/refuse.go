@@ -13,6 +13,11 @@ import (
 // Unanswered implements path.Doubter.
 func (g *guest) Unanswered(peer netip.Addr) { g.tap.Unanswered(peer) }
 
+// TakeOver implements path.Resender.
+func (g *guest) TakeOver(now time.Time, peer addr.ID, payload []byte, born time.Time) bool {
+	return isPacket(payload) && g.tap.TakeOver(appendUnpacked(nil, g.port.ID(), peer, payload), born, g.port.Congestion(now, peer))
+}
+
 // Refused implements path.Refusable. The task gets the answer of a machine that knows nothing of the connection, so
 // that it does not wait for its own timeouts.
 func (g *guest) Refused(now time.Time, peer addr.ID, payload []byte) {

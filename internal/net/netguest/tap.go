@@ -41,15 +41,15 @@ func (k kernel) Send(packets [][]byte) {
 	})
 }
 
-func (k kernel) Waiting(peers []netip.Addr) map[netip.Addr]bool {
-	waiting := map[netip.Addr]bool{}
+func (k kernel) Settled(peers []netip.Addr) map[netip.Addr]time.Time {
+	settled := map[netip.Addr]time.Time{}
 	k.runtime.cfg.Enter(func(now time.Time) {
 		for _, peer := range peers {
 			id, _ := addr.IDFrom(peer) // for an outsider, only the host's own lag counts
-			waiting[peer] = k.port.Waiting(now, id)
+			settled[peer] = k.port.Settled(now, id)
 		}
 	})
-	return waiting
+	return settled
 }
 
 func (k kernel) Inside(f func() error) error { return netns.Inside(k.namespace, f) }

@@ -166,6 +166,17 @@ func (s Segment) ClearEcho() {
 	clear(s.Packet[at+6 : at+10])
 }
 
+// Renumber gives a segment without urgent data another sequence number, in place. The urgent pointer keeps the packet's sum.
+func (s Segment) Renumber(seq uint32) {
+	if s.Has(URG) {
+		return
+	}
+	old, urgent := s.Seq(), s.Packet[s.at+18:]
+	sum := uint32(be.Uint16(urgent)) + old>>16 + old&0xffff + ^seq>>16 + ^seq&0xffff
+	be.PutUint16(urgent, uint16(sum%0xffff))
+	be.PutUint32(s.Packet[s.at+4:], seq)
+}
+
 // RaiseTimestamp makes the sender's clock at least the given one, in place, and seals the segment if it was not.
 func (s Segment) RaiseTimestamp(clock uint32) {
 	if old, ok := s.Timestamp(); ok && Before(old, clock) {

@@ -29,6 +29,16 @@ func TestAHiddenClockCanStillBeRead(t *testing.T) {
 	}
 }
 
+func TestRenumberingKeepsTheSum(t *testing.T) {
+	for _, seq := range []uint32{0, 1, 0xffff, 0x12345678, 1<<32 - 6} {
+		s := header.Build()
+		s.Renumber(seq)
+		if s.Seq() != seq || sum(s) != 0 {
+			t.Errorf("%#x gave %x", seq, s.Packet)
+		}
+	}
+}
+
 func FuzzSegment(f *testing.F) {
 	f.Add(header.Build(bytes.Repeat([]byte{0xfe}, 101)...).Packet)
 	for nops := range 3 { // an option at an odd offset too

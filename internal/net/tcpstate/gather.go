@@ -33,7 +33,10 @@ func (w *Watch) Gather(journal Journal) (*State, error) {
 		return g.State, nil
 	}
 	g.drain(0)
-	g.check(withTable(g.kernel, g.self, g.sort))
+	g.check(withTable(g.kernel, g.self, func(t *table) error {
+		g.check(g.sort(t))
+		return g.spareCookies(t) // an abort sends the tail too
+	}))
 	g.tail = g.packets()
 	again := newStill(g.kernel, g.self)
 	g.check(again.closeAgain(g.emptied))
@@ -42,6 +45,7 @@ func (w *Watch) Gather(journal Journal) (*State, error) {
 	w.mu.Lock()
 	if w.kernel == g.kernel {
 		w.lossReports = g.lossReports
+		maps.DeleteFunc(w.rousing, func(_ flow, s sleeper) bool { return s.unconfirmed() }) // their answers have been replaced
 	}
 	w.mu.Unlock()
 	if errors.Is(g.err, errUnseenData) { // for the next try
@@ -57,6 +61,7 @@ type gathering struct {
 	followed map[flow]*opening
 	emptied  []tcprepair.Socket // the closed connections whose sockets have gone
 
+	flights     map[flow]flight // of the sockets that have data to send
 	lossReports map[flow]lossReport
 }
 

@@ -100,6 +100,7 @@ func (g *gathering) checkFlight(t *table, f flow, answer segment.Segment) error 
 			return fmt.Errorf("at port %d, %w", f.local, errUrgent)
 		}
 		sent := newFlight(s, answer)
+		put(&g.flights, f, sent)
 		if sent.shownBy(g.segments[f]) {
 			return nil
 		}

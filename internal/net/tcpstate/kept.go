@@ -19,6 +19,8 @@ type unacked struct {
 	acked    uint32    // the peer has all before this, which may lie inside a segment
 	since    time.Time // when the peer last acknowledged any of it, or the Watch resent it
 	repeats  int       // how often it has, since that acknowledgement
+	resent   int       // the packets of its last resend
+	lost     bool      // the path has given up one of its segments, since the last resend
 	answered int       // its resends in a row that were acknowledged
 	doubts   int       // how often the socket has repeated itself, since then
 	troubled time.Time // when the socket last repeated itself, or sent to a silent peer
@@ -79,6 +81,37 @@ func (u *unacked) covers(n uint32) bool {
 	return end-start >= n
 }
 
+// TakeOver is given a segment that left the task at some time, and that the path has lost. It reports whether the Watch
+// will send it again, if the socket still awaits its acknowledgement. It does so at once, unless congestion adds a longer
+// delay than its next round would: an overloaded agent cannot afford a round for each segment.
+func (w *Watch) TakeOver(packet []byte, left time.Time, congestion time.Duration) bool {
+	s, ok := segment.Parse(packet)
+	if !ok || s.Bare() || s.Has(segment.RST|segment.URG) || s.Has(segment.SYN) && s.Has(segment.ACK) {
+		return false
+	}
+	f := flowOf(s.From(), s.To())
+	w.mu.Lock()
+	defer w.unlock()
+	u := w.kept[f]
+	if u == nil {
+		u = &unacked{since: left, acked: s.Seq()}
+		u.note(s)
+		u.headerSeen = left
+	}
+	if segment.Before(s.Seq(), u.acked) && !segment.Before(u.acked, s.End()) { // it was sent before the keeping began
+		u.acked = s.Seq()
+	}
+	if !w.insert(f, u, s) {
+		return false
+	}
+	u.lost = true
+	w.tendLater()
+	if congestion <= tendEvery {
+		w.tendNow()
+	}
+	return true
+}
+
 func (w *Watch) keep(f flow, s segment.Segment) {
 	u := w.kept[f]
 	if u == nil {
@@ -87,20 +120,27 @@ func (w *Watch) keep(f flow, s segment.Segment) {
 	if u.note(s); segment.Before(s.Seq(), u.acked) {
 		u.acked = s.Seq() // the socket knows best
 	}
+	w.insert(f, u, s)
+}
+
+// insert adds a copy of a segment to a connection's, and reports whether they now have its bytes.
+func (w *Watch) insert(f flow, u *unacked, s segment.Segment) bool {
 	// Only one that is sent again does not come last.
 	at := len(u.segments)
 	for at > 0 && !segment.Before(u.segments[at-1].End(), s.End()) {
 		at--
 	}
 	if at < len(u.segments) && !segment.Before(s.Seq(), u.segments[at].Seq()) {
-		return
+		return true
 	}
-	if (at < len(u.segments) || u.size < maxKeptPerFlow) && w.keptSize < maxKept && w.kernel != nil {
-		u.segments = slices.Insert(u.segments, at, s.Clone())
-		u.size, w.keptSize = u.size+cost(s), w.keptSize+cost(s)
-		put(&w.kept, f, u)
-		w.tendLater()
+	if at == len(u.segments) && u.size >= maxKeptPerFlow || w.keptSize >= maxKept || w.kernel == nil {
+		return false
 	}
+	u.segments = slices.Insert(u.segments, at, s.Clone())
+	u.size, w.keptSize = u.size+cost(s), w.keptSize+cost(s)
+	put(&w.kept, f, u)
+	w.tendLater()
+	return true
 }
 
 func (w *Watch) acknowledge(f flow, s segment.Segment) {
@@ -114,6 +154,7 @@ func (w *Watch) acknowledge(f flow, s segment.Segment) {
 		}
 		if u.repeats > 0 {
 			u.answered = min(u.answered+1, mostDoublings)
+			w.pace.earn(u.resent, time.Since(u.since))
 		}
 		u.acked, u.since, u.repeats, u.doubts = s.Ack(), time.Now(), 0, 0
 	}

@@ -13,13 +13,12 @@ import (
 // A socket sleeps for seconds after an outage, since it doubles its timeout at each try, and after a move, since it has
 // measured no round trip. The Watch then resends for it if it has the data, and otherwise wakes it.
 const (
-	tendEvery = 125 * time.Millisecond
+	// Rounds are tendEvery apart, or tendSoon while connections wait for their turn.
+	tendEvery, tendSoon = 125 * time.Millisecond, 25 * time.Millisecond
 	// A connection's first resend comes no sooner than the kernel's would. Later ones wait twice as long.
 	resendAfter = 200 * time.Millisecond
 	// resendPackets is a new connection's window. It doubles while resends are acknowledged, as in slow start.
 	resendPackets, mostDoublings = 10, 3
-	// tendBatch bounds the lookups and packets of one round, and so what an overloaded path gets on top of the kernel's own tries.
-	tendBatch = 128
 	// maxTimeout is the kernel's. A peer that has not been found silent for that long is no longer being sent to.
 	maxTimeout = 2*time.Minute + time.Second
 )
@@ -43,50 +42,67 @@ func (w *Watch) tendLater() {
 	}
 }
 
+// tendNow brings the next round forward. If one is under way, the next follows it soon.
+func (w *Watch) tendNow() {
+	if w.hurried {
+		return
+	}
+	w.hurried = true
+	if w.tending == nil || w.tending.Stop() {
+		w.tending = time.AfterFunc(0, w.tend)
+	}
+}
+
 // tend looks at the connections whose data has waited long for an acknowledgement.
 func (w *Watch) tend() {
-	stalled, began := map[flow]*unacked{}, time.Now()
+	began := time.Now()
 	w.mu.Lock()
 	kernel := w.kernel
+	w.hurried = false
 	maps.DeleteFunc(w.silent, func(_ netip.Addr, at time.Time) bool { return began.Sub(at) > maxTimeout })
 	maps.DeleteFunc(w.resumed, func(_ netip.Addr, at time.Time) bool { return began.Sub(at) > slowAfterStall })
-	for f, u := range w.kept {
-		if len(stalled) < tendBatch && !w.gate.frozen && began.Sub(u.since) >= resendAfter<<min(u.repeats, 1) {
-			stalled[f] = u
-		}
-	}
-	unprobed := w.unprobed(began)
+	peers, unprobed := w.stalledPeers(began), w.unprobed(began)
 	w.mu.Unlock()
-	leftToPath := waitingPeers(kernel, stalled)
+	var settled map[netip.Addr]time.Time
+	if len(peers) > 0 {
+		settled = kernel.Settled(peers)
+	}
 	w.mu.Lock()
-	// Each is looked up once all the same, for measure. More would take the CPU that a slow host lacks.
-	maps.DeleteFunc(stalled, func(f flow, u *unacked) bool { return leftToPath[f.peer] && u.lookedUp })
+	allowed := w.pace.allowance(began)
+	stalled, more := w.chooseStalled(began, settled, allowed)
 	w.mu.Unlock()
 	found, waiting := findAll(kernel, w.self, stalled), findAll(kernel, w.self, unprobed)
 
 	w.mu.Lock()
-	packets := w.probe(began, waiting)
+	var packets [][]byte
 	for _, s := range found {
 		u := w.kept[s.flow]
-		if u != nil && u == stalled[s.flow] {
-			u.unmeasured, u.measuredBy = s.info.Rtt == 0, u.segments[0].Seq()+netns.MTU
-			u.lookedUp = true
+		if u != stalled[s.flow] {
+			continue
 		}
+		u.unmeasured, u.measuredBy = s.info.Rtt == 0, u.segments[0].Seq()+netns.MTU
+		u.lookedUp = true
 		switch {
-		case u != stalled[s.flow] || u.headerSeen.After(began):
 		case !s.exists() || s.queued == 0: // a repeat can leave the device after its acknowledgement has come
-			w.release(s.flow)
-		case leftToPath[s.peer]:
-		case hasUrgent(u.segments...): // under another header, its pointer would mark the wrong byte
-		case len(packets) < tendBatch && s.oversleeps(began.Sub(u.since)):
-			if u.repeats > 0 {
-				u.answered = 0
+			if !u.headerSeen.After(began) {
+				w.release(s.flow)
 			}
-			packets = append(packets, u.again()...)
-			u.since, u.repeats = began, u.repeats+1
+		case !u.lost && (u.headerSeen.After(began) || u.leftToPath(settled[s.peer])):
+		case hasUrgent(u.segments...): // under another header, its pointer would mark the wrong byte
+			u.lost = false
+		case len(packets) >= allowed:
+			more = true
+		case u.lost || s.oversleeps(began.Sub(u.since)):
+			packets = append(packets, u.resend(began)...)
 		}
 	}
-	if w.tending = nil; len(w.kept)+len(w.resumed)+len(w.silent)+len(w.shut) > 0 {
+	w.pace.spend(began, len(stalled), len(packets), more)
+	packets = append(packets, w.probe(began, waiting)...)
+	w.tending = nil
+	switch {
+	case w.hurried, more && began.Sub(w.pace.resent) < promptAnswer: // answers may soon pay for more
+		w.hurried, w.tending = true, time.AfterFunc(tendSoon, w.tend)
+	case len(w.kept)+len(w.resumed)+len(w.silent)+len(w.shut) > 0:
 		w.tendLater()
 	}
 	w.unlock()
@@ -95,16 +111,57 @@ func (w *Watch) tend() {
 	}
 }
 
-// waitingPeers returns the peers of some connections for which the agent is still delivering packets. It repeats those itself.
-func waitingPeers(kernel Kernel, stalled map[flow]*unacked) map[netip.Addr]bool {
-	if len(stalled) == 0 {
-		return nil
+// stalled reports whether a connection has waited long enough for a resend.
+func (u *unacked) stalled(now time.Time) bool {
+	return u.lost || now.Sub(u.since) >= resendAfter<<min(u.repeats, 1)
+}
+
+// leftToPath reports whether the agent may still be delivering a connection's data, given its peer's time of Kernel.Settled.
+func (u *unacked) leftToPath(settled time.Time) bool { return !u.lost && !u.since.Before(settled) }
+
+func (w *Watch) stalledPeers(now time.Time) []netip.Addr {
+	var peers map[netip.Addr]bool
+	for f, u := range w.kept {
+		if !w.gate.frozen && u.stalled(now) {
+			put(&peers, f.peer, true)
+		}
 	}
-	peers := make([]netip.Addr, 0, len(stalled))
-	for f := range stalled {
-		peers = append(peers, f.peer)
+	return slices.Collect(maps.Keys(peers))
+}
+
+// chooseStalled returns at most so many connections to look up, and whether others need a resend too.
+func (w *Watch) chooseStalled(now time.Time, settled map[netip.Addr]time.Time, most int) (chosen map[flow]*unacked, more bool) {
+	if len(settled) == 0 {
+		return nil, false
 	}
-	return kernel.Waiting(peers)
+	// The first of these needs a resend most. The last is looked up once all the same, for measure.
+	var lost, unanswered, leftToPath []flow
+	for f, u := range w.kept {
+		switch {
+		case !u.stalled(now):
+		case u.lost:
+			lost = append(lost, f)
+		case !u.leftToPath(settled[f.peer]):
+			unanswered = append(unanswered, f)
+		case !u.lookedUp:
+			leftToPath = append(leftToPath, f)
+		}
+	}
+	all := slices.Concat(lost, unanswered, leftToPath)
+	for _, f := range all[:min(len(all), most)] {
+		put(&chosen, f, w.kept[f])
+	}
+	return chosen, len(lost)+len(unanswered) > most
+}
+
+// resend returns a connection's packets, and counts the try.
+func (u *unacked) resend(now time.Time) [][]byte {
+	if u.repeats > 0 {
+		u.answered = 0
+	}
+	packets := u.again()
+	u.since, u.repeats, u.resent, u.lost = now, u.repeats+1, len(packets), false
+	return packets
 }
 
 // oversleeps reports whether a socket will not resend soon, although it has waited for longer than its round trip explains.
@@ -206,7 +263,9 @@ func (w *Watch) Rouse() error {
 // rouseAll rouses the connections for which listed holds, and then found, once those that have data have been looked up.
 func (w *Watch) rouseAll(kernel Kernel, listed, found func(socket) bool) error {
 	return withTable(kernel, w.self, func(t *table) error {
-		sockets, err := t.list(connections, func(s socket) bool { return s.state != stateSynSent && s.state != stateSynReceived && listed(s) })
+		sockets, err := t.listAny(connections, withInfo, func(s socket) bool {
+			return t.throughDevice(s) && s.state != stateSynSent && s.state != stateSynReceived && listed(s)
+		})
 		for i := 0; i < len(sockets) && err == nil; i++ {
 			if sockets[i].queued > 0 {
 				sockets[i], err = t.find(sockets[i].flow)
@@ -224,6 +283,7 @@ type sleeper struct {
 	socket
 	// Until then it gets no packet. One that acknowledged a few bytes would leave it asleep, and deaf to undoBackoff.
 	deafUntil time.Time
+	asked     time.Time
 }
 
 // rouse makes a socket send an acknowledgement, which Sent passes to undoBackoff.
@@ -231,24 +291,39 @@ func (w *Watch) rouse(kernel Kernel, s socket, deafUntil time.Time) error {
 	if s.blocked() {
 		deafUntil = time.Time{}
 	}
-	if s.blocked() || s.info.Retransmits > 0 && s.inFlight() > 0 {
-		w.mu.Lock()
-		_, asked := w.rousing[s.flow]
-		put(&w.rousing, s.flow, sleeper{s, deafUntil})
-		if w.unlock(); asked {
-			return nil
-		}
-		time.AfterFunc(time.Second, func() { // it need not answer
-			w.mu.Lock()
-			defer w.unlock()
-			delete(w.rousing, s.flow)
-		})
+	sleeps := s.blocked() || s.info.Retransmits > 0 && s.inFlight() > 0
+	if !sleeps && s.unconfirmed() { // it has nothing to acknowledge, and could send data before it answers
+		return nil
+	}
+	if sleeps && !w.expectAnswer(s, deafUntil) {
+		return nil
 	}
 	return kernel.Inject(s.stray(w.self).Packet)
 }
 
+// expectAnswer notes a sleeper, and reports whether it has yet to be asked.
+func (w *Watch) expectAnswer(s socket, deafUntil time.Time) bool {
+	w.mu.Lock()
+	defer w.unlock()
+	if earlier, asked := w.rousing[s.flow]; asked {
+		w.rousing[s.flow] = sleeper{s, deafUntil, earlier.asked}
+		return false
+	}
+	now := time.Now()
+	put(&w.rousing, s.flow, sleeper{s, deafUntil, now})
+	time.AfterFunc(time.Second, func() { // it need not answer
+		w.mu.Lock()
+		defer w.unlock()
+		if w.rousing[s.flow].asked.Equal(now) {
+			delete(w.rousing, s.flow)
+		}
+	})
+	return true
+}
+
 // undoBackoff tells a socket that its tries found no route. It then takes back one doubling for each, and resends if
-// its timeout has passed (RFC 6069). The error must quote its oldest unacknowledged byte.
+// its timeout has passed (RFC 6069). The error must quote its oldest unacknowledged byte. An unconfirmed socket's answer
+// goes on to its peer with that number.
 func (w *Watch) undoBackoff(f flow, answer segment.Segment) {
 	s, asked := w.rousing[f]
 	if !asked {
@@ -261,5 +336,8 @@ func (w *Watch) undoBackoff(f flow, answer segment.Segment) {
 	noRoute := answer.Carrying(answer.Seq()-s.inFlight(), segment.ACK, nil).NoRoute()
 	for range s.info.Backoff {
 		_ = w.kernel.Inject(noRoute) // at worst it waits for its timer
+	}
+	if s.unconfirmed() {
+		answer.Renumber(answer.Seq() - s.inFlight())
 	}
 }

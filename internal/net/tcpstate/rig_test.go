@@ -45,12 +45,15 @@ const offloadHeader = 10
 
 func (s *stack) Index() int { return s.Identity.Index }
 
-func (s *stack) Waiting(peers []netip.Addr) map[netip.Addr]bool {
-	waiting := map[netip.Addr]bool{}
-	for _, peer := range peers {
-		waiting[peer] = s.pathWaits.Load()
+func (s *stack) Settled(peers []netip.Addr) map[netip.Addr]time.Time {
+	settled, upTo := map[netip.Addr]time.Time{}, time.Now()
+	if s.pathWaits.Load() {
+		upTo = time.Time{}
 	}
-	return waiting
+	for _, peer := range peers {
+		settled[peer] = upTo
+	}
+	return settled
 }
 
 func (*stack) IPv4() *ipv4.Stack { return nil }

@@ -65,7 +65,7 @@ func (w *Watch) Unpack(l *State) ([][]byte, error) {
 		}
 	}
 	for f, state := range states {
-		old.segments[f] = append(fit(old.segments[f], state), state)
+		old.segments[f] = append(fit(old.segments[f], state), numberedAsBefore(state, old.segments[f]))
 		s.segments[f] = slices.DeleteFunc(s.segments[f], segment.Segment.Bare)
 		if clock, ok := state.Timestamp(); ok { // the peer drops a segment that is older than one that it has seen
 			for _, t := range s.segments[f] {

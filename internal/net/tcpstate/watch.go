@@ -23,8 +23,9 @@ type Kernel interface {
 	Drain(patience time.Duration, take func(packet []byte) bool) error
 	// Send sends packets as if it had queued them, unless the device is paused.
 	Send(packets [][]byte)
-	// Waiting returns those of some peers for which the agent still has packets on their way, or answers unread.
-	Waiting(peers []netip.Addr) map[netip.Addr]bool
+	// Settled returns a time for each of some peers. What was sent to it before has been answered, or is lost.
+	// The agent is still delivering the rest, or has yet to read the answers.
+	Settled(peers []netip.Addr) map[netip.Addr]time.Time
 	// Stretch makes the device's queue many times as long, or as long as usual.
 	Stretch(long bool) error
 	// Inside runs f on a thread in its namespace.
@@ -46,6 +47,7 @@ type Watch struct {
 	mu sync.Mutex
 	following
 	check, tending *time.Timer // each is non-nil while it is due
+	hurried        bool        // the next round of tending is due before its usual time
 	relax          *time.Timer // ends the keeping
 }
 
@@ -63,6 +65,7 @@ type following struct {
 	stretched bool // the device's queue is, for that move
 	kept      map[flow]*unacked
 	keptSize  int
+	pace      pace
 	silent    map[netip.Addr]time.Time // the peers that do not answer, and when that was last seen
 	resumed   map[netip.Addr]time.Time // those that have lately ended a stall
 	rousing   map[flow]sleeper
@@ -155,7 +158,7 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	return true
 }
 
-// Sent notes a packet that leaves the task.
+// Sent notes a packet that leaves the task, and may edit it.
 func (w *Watch) Sent(packet []byte) {
 	s, ok := segment.Parse(packet)
 	doubtful := ok && (s.Has(segment.SYN) || !s.Bare() && (w.repeated(s) || s.Has(segment.URG))) // it may need sending again, or stop a move

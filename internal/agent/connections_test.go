@@ -1,0 +1,154 @@
+package agent
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+const flagSYN, flagRST, flagACK = 0x02, 0x04, 0x10
+
+// tcpSegment returns a TCP header and its data. Both ends of the connection have the same port.
+func tcpSegment(port uint16, flags byte, seq, ack uint32, text string) string {
+	header := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, port), port)
+	header = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(header, seq), ack)
+	return string(append(header, 5<<4, flags, 0, 0, 0, 0, 0, 0)) + text
+}
+
+func betweenTasks(segment string) string { return string([]byte{4: tcp, 5: 64}) + segment }
+
+func (r *rig) cutOff(from addr.Locator) {
+	r.watch(func(sender, _ addr.Locator, _ *wire.Data) bool { return sender == from })
+}
+
+// Another copy has got there, so a listener with SYN cookies would take this one for a new connection.
+func TestASegmentOfNoMoreUseIsNeverSentAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer, next string
+		times        int
+	}{
+		"it is acknowledged":              {answer: tcpSegment(7, flagACK, 1, 1007, "")},
+		"the peer resets":                 {answer: tcpSegment(7, flagRST, 1, 0, "")},
+		"its task resets":                 {next: tcpSegment(7, flagRST, 1007, 0, "")},
+		"its ports are used again":        {next: tcpSegment(7, flagSYN, 9000, 0, "")},
+		"only a part is acknowledged":     {answer: tcpSegment(7, flagACK, 1, 1006, ""), times: 1},
+		"another connection has answered": {answer: tcpSegment(8, flagACK, 1, 1007, ""), times: 1},
+	} {
+		for _, outage := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second} {
+			r := trustingRig(t)
+			r.cutOff(hostC)
+			r.say(betweenTasks(tcpSegment(7, flagACK, 1000, 1, "request")))
+			r.run(outage)
+			if c.answer != "" {
+				r.reply(betweenTasks(c.answer))
+			} else {
+				r.say(betweenTasks(c.next))
+			}
+			r.run(2 * latency)
+			r.cutOff(0)
+			r.run(3 * time.Second)
+			if n := r.heard(mover, "request"); n != c.times {
+				t.Errorf("%s after %v, and it came %d times", name, outage, n)
+			}
+		}
+	}
+}
+
+func TestWhatADeadGatewayWasSentIsForgottenOnceItIsAcknowledged(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.delayEchoes(0, dead)
+	r.sayOutside(tcpSegment(7, flagACK, 1000, 1, "request"))
+	r.run(300 * time.Millisecond)
+	live := mover
+	if dead == mover.Locator {
+		live = third
+	}
+	header := append([]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
+	r.hosts[live.Locator].guests[live.ID].port.Send(r.now, peer.ID, append(header, tcpSegment(7, flagACK, 1, 1007, "")...))
+	r.run(3 * time.Second)
+	if _, times := heard("request"); times != 1 {
+		t.Errorf("it left %d times", times)
+	}
+}
+
+func (g *rigGuest) TakeOver(_ time.Time, _ addr.ID, payload []byte, _ time.Time) bool {
+	return g.takeOver != nil && g.takeOver(string(payload))
+}
+
+// Only the task's kernel knows that a connection has timed out.
+func TestAnOldSegmentGoesAgainOnlyByItsResender(t *testing.T) {
+	r := trustingRig(t)
+	var toResend []string
+	r.hosts[hostC].guests[peer.ID].takeOver = func(payload string) bool {
+		if strings.HasSuffix(payload, "alive") {
+			toResend = append(toResend, payload)
+		}
+		return true
+	}
+	play := func(d time.Duration) {
+		for range d / (10 * time.Millisecond) {
+			r.run(10 * time.Millisecond)
+			for _, payload := range toResend {
+				r.say(payload)
+			}
+			toResend = nil
+		}
+	}
+	r.cutOff(hostC)
+	r.say(betweenTasks(tcpSegment(7, flagACK, 1000, 1, "alive")))
+	for port := range uint16(100) {
+		r.say(betweenTasks(tcpSegment(100+port, flagACK, 1000, 1, "timed out")))
+	}
+	play(3 * time.Second)
+	r.cutOff(0)
+	play(1100 * time.Millisecond)
+	if got := fmt.Sprint(r.heard(mover, "alive"), r.heard(mover, "timed out")); got != "1 0" {
+		t.Errorf("the segments came %s times", got)
+	}
+}
+
+func TestWhatADistantPeerHasPassedIsSettledThoughMoreIsOnItsWay(t *testing.T) {
+	r := trustingRig(t)
+	r.slowDown(hostA, 150*time.Millisecond)
+	port, began := r.hosts[hostC].guests[peer.ID].port, r.now
+	var seq uint32
+	talk := func(d time.Duration) {
+		for range d / (5 * time.Millisecond) {
+			seq += 4
+			r.say(segmentAt(seq, "line"))
+			r.run(5 * time.Millisecond)
+		}
+	}
+	talk(time.Second)
+	if settled := port.Settled(r.now, mover.ID).Sub(began); settled < 700*time.Millisecond || settled > 850*time.Millisecond {
+		t.Errorf("after a second, %v is settled", settled)
+	}
+	r.cutOff(hostC)
+	talk(time.Second)
+	if settled := port.Settled(r.now, mover.ID).Sub(began); settled > time.Second {
+		t.Errorf("a second into a cut, %v is settled", settled)
+	}
+}
+
+// A gateway has no Resender for most segments.
+func TestAGatewaysRepairsGrowWithTheirReceipts(t *testing.T) {
+	const segments = 400
+	r := trustingRig(t)
+	r.cutOff(hostC)
+	for range segments {
+		r.say(inward("request"))
+	}
+	r.run(3 * time.Second)
+	r.slowDown(hostA, 90*time.Millisecond)
+	r.run(1900 * time.Millisecond)
+	if n := r.heard(mover, "request"); n < segments {
+		t.Errorf("%d segments have come", n)
+	}
+}
