@@ -72,16 +72,16 @@ func moverOf(t mover.Task) mover.Mover { return mover.Socket(moverPath(t)) }
 
 // call runs a step at the task's mover, which it starts if there is none. absent holds for its error if the task is
 // neither a container nor a supervisor's.
-func (d *dispatcher) call(t mover.Task, step func(mover.Mover) error) error {
+func (d *dispatcher) call(ctx context.Context, why purpose, t mover.Task, step func(mover.Mover) error) error {
 	err := step(moverOf(t))
 	if !absent(err) || t.Container == "" && !hasLink(t) {
 		return err
 	}
-	return d.callNew(t, step)
+	return d.callNew(ctx, why, t, step)
 }
 
 // callNew gives a task a mover for a step.
-func (d *dispatcher) callNew(t mover.Task, step func(mover.Mover) error) error {
+func (d *dispatcher) callNew(ctx context.Context, why purpose, t mover.Task, step func(mover.Mover) error) error {
 	spec := moverSpec{Kind: containerKind, Task: t, Socket: moverPath(t)}
 	link, err := dialLink(t)
 	if err != nil && (!absent(err) || t.Container == "" && hasLink(t)) { // only a container outlives its supervisor
@@ -95,7 +95,7 @@ func (d *dispatcher) callNew(t mover.Task, step func(mover.Mover) error) error {
 		}
 	}
 	// Neither failure may pass for a task that has no mover, and so nothing to resume.
-	if err := d.movers.assign(spec, link); err != nil {
+	if err := d.movers.assign(ctx, why, spec, link); err != nil {
 		return fmt.Errorf("%w: start it: %s", mover.ErrUnreachable, err.Error())
 	}
 	if err := step(mover.Socket(spec.Socket)); !absent(err) {
@@ -112,7 +112,7 @@ var errUnsupervised = mover.Obstacle{
 func (d *dispatcher) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
 	err = d.inTurn(ctx, t, func() error {
 		died, path := false, moverPath(t)
-		err := d.call(t, func(m mover.Mover) (err error) {
+		err := d.call(ctx, toCheck, t, func(m mover.Mover) (err error) {
 			report, err = mover.Check(ctx, m, t)
 			died = died || errors.Is(err, unix.ECONNREFUSED)
 			return err
@@ -131,7 +131,7 @@ func (d *dispatcher) Check(ctx context.Context, t mover.Task) (report mover.Repo
 // PrepareCheckpoint implements mover.Mover.
 func (d *dispatcher) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	err := d.inTurn(ctx, t, func() error {
-		return d.call(t, func(m mover.Mover) error { return m.PrepareCheckpoint(ctx, t, preface) })
+		return d.call(ctx, toMove, t, func(m mover.Mover) error { return m.PrepareCheckpoint(ctx, t, preface) })
 	})
 	if absent(err) {
 		return errUnsupervised
@@ -142,14 +142,14 @@ func (d *dispatcher) PrepareCheckpoint(ctx context.Context, t mover.Task, prefac
 // Checkpoint implements mover.Mover.
 func (d *dispatcher) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
 	return d.inTurn(ctx, t, func() error {
-		return d.call(t, func(m mover.Mover) error { return m.Checkpoint(ctx, t, state) }) // a new mover says that it was not prepared
+		return d.call(ctx, toMove, t, func(m mover.Mover) error { return m.Checkpoint(ctx, t, state) }) // a new mover says that it was not prepared
 	})
 }
 
 // PrepareRestore implements mover.Mover. The task has its network namespace, and its supervisor if it needs one.
 func (d *dispatcher) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	return d.inTurn(ctx, t, func() error {
-		return d.callNew(t, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, lentPreface{preface}) })
+		return d.callNew(ctx, toMove, t, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, lentPreface{preface}) })
 	})
 }
 
@@ -176,7 +176,7 @@ func (d *dispatcher) resume(ctx context.Context, t mover.Task) error {
 		err := resume(moverOf(t))
 		// Only a mover that died leaves its socket, and it may have left its task stopped.
 		if errors.Is(err, unix.ECONNREFUSED) {
-			err = d.call(t, resume)
+			err = d.call(ctx, toFinish, t, resume)
 		}
 		if absent(err) { // nothing of ours has stopped the task, or else its supervisor has died too, which loses it
 			return nil
@@ -208,7 +208,7 @@ func (d *dispatcher) Discard(ctx context.Context, t mover.Task) error {
 func (d *dispatcher) discardOnce(ctx context.Context, t mover.Task) error {
 	discard := func(m mover.Mover) error { return m.Discard(ctx, t) }
 	if t.Container != "" {
-		return d.call(t, discard)
+		return d.call(ctx, toFinish, t, discard)
 	}
 	if err := discard(moverOf(t)); !absent(err) {
 		return err

@@ -54,15 +54,24 @@ type moverSpec struct {
 	Supervised bool `json:"supervised,omitempty"`
 }
 
+// A moverStart is what a mover must know before its first task.
+type moverStart struct {
+	// Kind is that of all its tasks.
+	Kind kind `json:"kind"`
+	// IsExpendable says that no stopped task waits for it.
+	IsExpendable bool `json:"isExpendable,omitempty"`
+}
+
 // runMover is the process that checks or moves tasks, one after another, until its line is closed. Its first
-// message is the kind of those tasks.
+// message is a moverStart.
 func runMover() error {
 	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
 	if err := unix.CloseRange(lineFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
 	}
-	if err := exposeToOOMKiller(); err != nil {
+	life, err := watchRoom()
+	if err != nil {
 		return err
 	}
 	priority.Enter()
@@ -70,9 +79,12 @@ func runMover() error {
 	if err != nil {
 		return fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
-	var serves kind
-	if _, err := unixmsg.Receive(line, &serves); err != nil {
+	var first moverStart
+	if _, err := unixmsg.Receive(line, &first); err != nil {
 		return unlessDismissed(err)
+	}
+	if first.IsExpendable {
+		life.idle()
 	}
 	stamp.Open()
 	// A first task loads nearly all the BPF that any needs. The kernel's types then take more memory than all else.
@@ -84,7 +96,7 @@ func runMover() error {
 	})
 	usual := debug.SetGCPercent(-1) // Nearly all that this takes is in use until the first task has ended.
 	criu.Warm()
-	if serves == containerKind { // No standby carries a program.
+	if first.Kind == containerKind { // No standby carries a program.
 		criu.WarmStandbys()
 	}
 	debug.SetGCPercent(usual)
@@ -102,12 +114,16 @@ func runMover() error {
 			debug.SetGCPercent(singleUseGCPercent)
 			debug.FreeOSMemory()
 		}
-		if err := serveTask(spec, listener); err != nil || spec.Supervised { // a supervisor waits for its mover's end
+		if err := serveTask(spec, listener, life); err != nil || spec.Supervised { // a supervisor waits for its mover's end
 			return err
 		}
+		life.idle()
 		if err := rest(atRest); err != nil {
 			stamp.At("retired: " + err.Error())
 			return nil // which costs the next task only a start
+		}
+		if heapSize() > smallHeap { // Its reservation has ended.
+			debug.FreeOSMemory()
 		}
 		_ = unixmsg.Send(line, none{}) // If the line is closed, takeTask finds that.
 		shrink()
@@ -153,7 +169,7 @@ func takeTask(line *net.UnixConn) (spec moverSpec, listener *net.UnixListener, e
 }
 
 // serveTask returns when a task's check or move has ended.
-func serveTask(spec moverSpec, listener *net.UnixListener) error {
+func serveTask(spec moverSpec, listener *net.UnixListener, life *expendability) error {
 	if spec.Kind == containerKind {
 		if err := mountScratch(spec.Task); err != nil {
 			return err
@@ -166,6 +182,7 @@ func serveTask(spec moverSpec, listener *net.UnixListener) error {
 		return err
 	}
 	defer s.close()
+	s.life = life
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		<-s.left
@@ -197,15 +214,6 @@ func showIdle(idle bool) {
 	} else {
 		copy(words, busyWords)
 	}
-}
-
-// exposeToOOMKiller gives up the agent's protection. Only a new process can do that before it has children.
-func exposeToOOMKiller() error {
-	err := os.WriteFile("/proc/self/oom_score_adj", []byte("0"), 0)
-	if errors.Is(err, os.ErrPermission) { // so the score is higher already
-		return nil
-	}
-	return err
 }
 
 // newSteps attaches to the task's supervisor, if it has one.

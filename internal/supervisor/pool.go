@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -43,6 +44,8 @@ type pool struct {
 	// complain takes each line that a mover prints.
 	complain func(t mover.Task, line string)
 
+	checks checkRoom
+
 	mu   sync.Mutex
 	idle []*moverProcess // the last is the warmest
 }
@@ -60,8 +63,39 @@ type moverProcess struct {
 	idleSince  time.Time
 }
 
+// A purpose is why a task needs a mover.
+type purpose int
+
+const (
+	toCheck purpose = iota
+	toMove
+	// toFinish is for a task that may be stopped, and waits to be resumed or ended.
+	toFinish
+)
+
+// admit returns once the host has room for a task's mover. finished is for when that has ended or become idle.
+func (p *pool) admit(ctx context.Context, why purpose, of kind) (finished func(), _ error) {
+	if why != toCheck { // A move has reserved its room, and a stopped task must not wait.
+		return func() {}, nil
+	}
+	return p.checks.admit(ctx, roomForMovers, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return of == containerKind && len(p.idle) > 0
+	})
+}
+
 // assign gives a task to a mover that outlives this process. supervisor is a link to a program's, and otherwise unused.
-func (p *pool) assign(spec moverSpec, supervisor *link) error {
+func (p *pool) assign(ctx context.Context, why purpose, spec moverSpec, supervisor *link) (err error) {
+	finished, err := p.admit(ctx, why, spec.Kind)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			finished()
+		}
+	}()
 	// The socket is made here, so it takes calls before the mover has begun.
 	listener, err := listen(spec.Socket, "unixpacket")
 	if err != nil {
@@ -76,7 +110,7 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 		if m, err = p.start(spec.Task, supervisor); err != nil {
 			return err
 		}
-		if err := unixmsg.Send(m.line, spec.Kind); err != nil {
+		if err := unixmsg.Send(m.line, moverStart{spec.Kind, why != toFinish}); err != nil {
 			return errors.Join(err, m.line.Close())
 		}
 		if err := unixmsg.Send(m.line, spec, listener); err != nil {
@@ -84,7 +118,7 @@ func (p *pool) assign(spec moverSpec, supervisor *link) error {
 		}
 		go killUnlessClaimed(spec.Socket, m.process)
 	}
-	p.follow(m, spec.Task)
+	p.follow(m, spec.Task, finished)
 	return nil
 }
 
@@ -125,11 +159,12 @@ func (m *moverProcess) reassign(spec moverSpec, listener *os.File) (err error) {
 }
 
 // follow keeps a mover that has been given a task for the next, once it says that it has finished.
-func (p *pool) follow(m *moverProcess, t mover.Task) {
+func (p *pool) follow(m *moverProcess, t mover.Task, finished func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.task, m.complaints = t.In(nil), 0
 	go func() {
+		defer finished()
 		if _, err := unixmsg.Receive(m.line, &none{}); err != nil || time.Since(m.began) > maxMoverAge {
 			_ = m.line.Close()
 			return

@@ -21,3 +21,15 @@ func (m *Mover) Free() (free mover.Room, err error) {
 	free.Disk = disk
 	return free, errors.Join(err, diskErr)
 }
+
+// roomForMovers returns the memory that is free where movers run. It keeps no spare, since a full host must still be checked.
+func roomForMovers() (uint64, error) {
+	apart, err := hasTaskCgroup()
+	if err != nil {
+		return 0, err
+	}
+	if apart {
+		return headroom.AllMemoryIn(cgroupRoot, moverCgroup)
+	}
+	return headroom.AllMemory()
+}

@@ -38,6 +38,7 @@ type steps struct {
 	pipeline   pipeline
 	link       *link // nil for a container that has no supervisor
 	privileged bool
+	life       *expendability
 	ending     context.Context // ends when the program has been told to
 	left       chan struct{}   // closed when the mover has no more to do for this copy
 	leaving    sync.Once
@@ -121,6 +122,7 @@ func (s *steps) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 	err = s.do(func() (err error) {
 		if !s.moving && !s.held { // it was started only for this
 			defer s.leave()
+			s.life.begin()
 		}
 		stamp.At("mover: check")
 		report, err = s.pipeline.Check(ctx, t)
@@ -137,6 +139,7 @@ func (s *steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		stamp.At("mover: prepare the checkpoint")
 		defer stamp.At("mover: checkpoint prepared")
 		s.moving, s.cold = true, t.Cold
+		s.life.begin()
 		if err := s.link.tell("CheckMayLeave", none{}); err != nil {
 			return err
 		}
@@ -208,6 +211,7 @@ func (s *steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 		s.held = true
 		stamp.At("mover: checkpoint")
 		defer stamp.At("mover: checkpointed")
+		defer s.life.end()
 		if err := s.pipeline.Checkpoint(ctx, t, state); err != nil || t.Cold {
 			return err
 		}
@@ -220,6 +224,7 @@ func (s *steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		stamp.At("mover: prepare the restore")
 		defer stamp.At("mover: restore prepared")
 		s.moving, s.held = true, true
+		s.life.begin()
 		var network criu.Settings
 		rest := bufio.NewReader(preface)
 		line, err := rest.ReadBytes('\n')
@@ -240,6 +245,7 @@ func (s *steps) Restore(ctx context.Context, t mover.Task, state io.Reader) erro
 	return s.do(func() error {
 		stamp.At("mover: restore")
 		defer stamp.At("mover: restored")
+		defer s.life.end()
 		err := s.pipeline.Restore(ctx, t, state)
 		s.unrestored = err != nil
 		return err
@@ -248,6 +254,7 @@ func (s *steps) Restore(ctx context.Context, t mover.Task, state io.Reader) erro
 
 // Resume does not fail for a dump or a cold stop that outlasts it. The task then runs as soon as that has ended.
 func (s *steps) Resume(ctx context.Context, t mover.Task) error {
+	s.life.end()
 	if !s.behind() && (!t.Cold || s.moving) { // or else the supervisor may be finishing a dead mover's stop
 		return s.resume(ctx, t)
 	}
@@ -294,6 +301,7 @@ func (s *steps) resume(ctx context.Context, t mover.Task) error {
 // Discard kills a copy that a move holds, since another may be running. One that still runs has been deleted or fenced,
 // and gets time to save its work.
 func (s *steps) Discard(ctx context.Context, t mover.Task) error {
+	s.life.end()
 	return s.do(func() error {
 		defer s.leave()
 		stamp.At("mover: discard")

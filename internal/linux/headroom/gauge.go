@@ -29,6 +29,17 @@ const (
 
 func lessHalfSpare(free, total uint64) uint64 { return free - min(free, spare(total)/2) }
 
+// IsMemoryExhausted reports whether [Memory] has only a quarter of its spare left. A gauge has stopped any arrival by then.
+// It is false if that cannot be measured.
+func IsMemoryExhausted() bool {
+	group, err := ownGroup()
+	if err != nil {
+		return false
+	}
+	free, err := memoryIn(procfs.DefaultMountPoint, group, func(free, total uint64) uint64 { return free - min(free, spare(total)/4) })
+	return err == nil && free == 0
+}
+
 // MemoryGauge returns one for what [Memory] measures.
 func MemoryGauge() *Gauge { return memoryGauge("this host's memory", ownGroup, lessHalfSpare) }
 

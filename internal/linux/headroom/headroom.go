@@ -45,6 +45,22 @@ func MemoryIn(dirs ...string) (uint64, error) {
 	return memoryIn(procfs.DefaultMountPoint, cgroup{dirs, version2}, lessSpare)
 }
 
+func noMargin(free, _ uint64) uint64 { return free }
+
+// AllMemory is Memory with no spare.
+func AllMemory() (uint64, error) {
+	group, err := ownGroup()
+	if err != nil {
+		return 0, fmt.Errorf("find this process's memory cgroup: %w", err)
+	}
+	return memoryIn(procfs.DefaultMountPoint, group, noMargin)
+}
+
+// AllMemoryIn is MemoryIn with no spare.
+func AllMemoryIn(dirs ...string) (uint64, error) {
+	return memoryIn(procfs.DefaultMountPoint, cgroup{dirs, version2}, noMargin)
+}
+
 func memoryIn(proc string, group cgroup, less margin) (uint64, error) {
 	machine, err := procfs.NewFS(proc)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"sync"
 )
 
@@ -61,7 +62,7 @@ func (r *relay) close() { close(r.closed) }
 type backlog struct {
 	mu      sync.Mutex
 	changed sync.Cond
-	unread  bytes.Buffer
+	unread  net.Buffers // One buffer would take up to twice the bytes, and more while it grows.
 	ended   bool
 }
 
@@ -81,7 +82,10 @@ func (b *backlog) Write(data []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.changed.Broadcast()
-	return b.unread.Write(data)
+	if len(data) > 0 {
+		b.unread = append(b.unread, bytes.Clone(data))
+	}
+	return len(data), nil
 }
 
 func (b *backlog) end() {
@@ -94,8 +98,12 @@ func (b *backlog) end() {
 func (b *backlog) Read(data []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.unread.Len() == 0 && !b.ended {
+	for len(b.unread) == 0 && !b.ended {
 		b.changed.Wait()
 	}
-	return b.unread.Read(data)
+	n, err := b.unread.Read(data)
+	if n > 0 { // It gives io.EOF with the last bytes that it has so far.
+		return n, nil
+	}
+	return 0, err
 }

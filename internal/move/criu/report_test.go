@@ -42,7 +42,10 @@ func TestACheckNamesEveryObstacleWithItsRemedy(t *testing.T) {
 			t.Errorf("%q is not among %q", reason, report.Obstacles)
 		}
 	}
-	if want := must(readStatus(pid)).resident; report.Memory != want || report.Disk != 77 {
+	s, mappings := must(readStatus(pid)), strings.Count(string(must(os.ReadFile(procPath(pid, "maps")))), "\n")
+	want := s.resident + s.pageTables + processCost.kernel + uint64(s.threads)*threadCost.kernel + uint64(mappings)*mappingCost.kernel
+	want += uint64(len(must(os.ReadDir(procPath(pid, "fd"))))) * descriptorCost.kernel
+	if report.Memory != want || report.Disk != 77 {
 		t.Errorf("the task takes %d bytes of memory and %d of disk, want %d and 77", report.Memory, report.Disk, want)
 	}
 }

@@ -22,6 +22,27 @@ const (
 	restoreBatch = 128 << 20
 )
 
+// A cost is the bytes of memory that each of some things takes. journal/room.md has the measurements.
+type cost struct {
+	// kernel is what the kernel keeps for it, which is part of the task's size.
+	kernel uint64
+	// source and target are what the mover takes for it at each end, with the garbage that its heap may hold.
+	source, target uint64
+}
+
+var (
+	threadCost     = cost{kernel: 28 << 10, source: 64 << 10, target: 16 << 10}
+	processCost    = cost{kernel: 16 << 10, source: 1 << 20, target: 768 << 10}
+	mappingCost    = cost{kernel: 256, source: 3 << 10, target: 1536}
+	descriptorCost = cost{kernel: 3 << 10, source: 12 << 10, target: 6 << 10}
+)
+
+func (c cost) addTo(report *mover.Report, count int) {
+	report.Memory += c.kernel * uint64(count)
+	report.SourceExtra.Memory += c.source * uint64(count)
+	report.TargetExtra.Memory += c.target * uint64(count)
+}
+
 // A measure adds to a report, and counts once what several processes have.
 type measure struct {
 	*mover.Report
@@ -57,7 +78,8 @@ func (m measure) isNew(path string) (file unix.Stat_t, is bool, err error) {
 	return file, is, nil
 }
 
-// addPrivate counts a page that several processes have once for each, as the images may.
+// addPrivate counts a page that several processes have once for each, as the images may. It also adds the costs of the
+// processes and their threads.
 func (m measure) addPrivate(tree Tree) error {
 	m.SourceExtra.Memory += workingMemory
 	m.TargetExtra.Memory += workingMemory
@@ -65,6 +87,9 @@ func (m measure) addPrivate(tree Tree) error {
 	err := tree.eachProcess(func(pid int, s status) error {
 		program, _ := os.Readlink(procPath(pid, "exe")) // it may have ended
 		sizes[program] = append(sizes[program], s.resident)
+		m.Memory += s.pageTables
+		processCost.addTo(m.Report, 1)
+		threadCost.addTo(m.Report, s.threads)
 		return nil
 	})
 	for _, family := range sizes {
@@ -79,10 +104,12 @@ func (m measure) addPrivate(tree Tree) error {
 	return err
 }
 
-// addUnnamed counts deleted files, memfds and anonymous shared memory, whether or not any process has touched them.
+// addUnnamed counts deleted files, memfds and anonymous shared memory, whether or not any process has touched them. It also adds the
+// costs of all descriptors and mappings.
 func (m measure) addUnnamed(tree Tree) error {
 	const mark = " (deleted)"
 	if err := eachDescriptor(tree, func(d descriptor) error {
+		descriptorCost.addTo(m.Report, 1)
 		if !strings.HasSuffix(d.name, mark) {
 			return nil
 		}
@@ -96,6 +123,7 @@ func (m measure) addUnnamed(tree Tree) error {
 			return nil
 		}
 		for line := range strings.Lines(string(maps)) {
+			mappingCost.addTo(m.Report, 1)
 			if !strings.HasSuffix(line, mark+"\n") && !strings.Contains(line, " [anon_shmem:") {
 				continue
 			}

@@ -49,3 +49,30 @@ func TestATasksSizeHasWhatNoProcessHasTouched(t *testing.T) {
 		})
 	}
 }
+
+// Each figure is what a move was measured to take, in KiB for each.
+func TestRoomIsReservedForWhatATaskHasMany(t *testing.T) {
+	const count = 200
+	var plain mover.Report
+	must(new(Pipeline).addSize(&plain, listed([]Tree{python(t, "import threading")})))
+	for name, c := range map[string]struct {
+		code               string
+		atSource, atTarget uint64
+	}{
+		"threads":     {"for _ in range(N): threading.Thread(target=threading.Event().wait, daemon=True).start()", 54, 39},
+		"processes":   {"import subprocess; p = [subprocess.Popen(['cat'], stdout=1) for _ in range(N)]", 740, 650},
+		"mappings":    {"m = [mmap.mmap(-1, 4096) for _ in range(N)]", 2, 1},
+		"descriptors": {"f = [os.dup(0) for _ in range(N)]", 10, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var r mover.Report
+			must(new(Pipeline).addSize(&r, listed([]Tree{python(t, "import threading; N = 200\n"+c.code)})))
+			if more := r.SourceExtra.Memory - plain.SourceExtra.Memory; more < count*c.atSource<<10 {
+				t.Errorf("the source reserves %d KiB for each", more/count>>10)
+			}
+			if all := r.Memory + r.TargetExtra.Memory; all < workingMemory+count*c.atTarget<<10 {
+				t.Errorf("the target reserves %d KiB in all", all>>10)
+			}
+		})
+	}
+}

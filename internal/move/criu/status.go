@@ -27,6 +27,7 @@ type status struct {
 	pending         uint64 // and for each that waits for any of its threads
 	ownPending      uint64 // or for this one
 	resident        uint64 // bytes of private memory, and of swap
+	pageTables      uint64 // in bytes
 	threads         int
 	ownID           int // in its own PID namespace, which a restore keeps
 }
@@ -59,6 +60,9 @@ func readStatus(pid int) (s status, err error) {
 			var kilobytes uint64
 			_, err = fmt.Sscan(value, &kilobytes)
 			s.resident += kilobytes << 10
+		case "VmPTE":
+			_, err = fmt.Sscan(value, &s.pageTables)
+			s.pageTables <<= 10
 		case "Threads":
 			s.threads, err = strconv.Atoi(value)
 			s.ended, s.headless = s.ended && (value == "0" || value == "1"), s.ended && value != "0" && value != "1"

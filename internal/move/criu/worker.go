@@ -122,7 +122,10 @@ func receive(from io.Reader, message interface{ UnmarshalVT([]byte) error }) err
 func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 	options.NotifyScripts, options.LogFile, options.LogLevel = new(true), new(logName), logLevel()
 	if kind == rpc.CriuReqType_DUMP { // whose death costs the move
-		_ = os.WriteFile(procPath(w.pid, "oom_score_adj"), []byte("-1000"), 0) // that needs CAP_SYS_RESOURCE
+		// The lowest score needs CAP_SYS_RESOURCE. Without that, it must still not keep its mover's, which is the highest.
+		if score := procPath(w.pid, "oom_score_adj"); os.WriteFile(score, []byte("-1000"), 0) != nil {
+			_ = os.WriteFile(score, []byte("0"), 0)
+		}
 	} else {
 		w.endHelpers = nil
 	}

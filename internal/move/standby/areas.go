@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"os"
 	"slices"
 	"sort"
 	"unsafe"
@@ -328,63 +327,6 @@ func mapArea(t *Standby, a area, fd int) {
 		protect(t, a)
 	}
 	lockInMemory(t, a, 0)
-}
-
-// keepingPages makes the calls that mapAfresh adds for each of some areas, and then gives them their own pages back.
-func keepingPages(t *Standby, areas []area, mapAfresh func(area)) error {
-	return keepingAllPages(t, areas, func() {
-		for _, a := range areas {
-			mapAfresh(a)
-		}
-	})
-}
-
-// keepingAllPages is keepingPages for areas that are mapped together.
-func keepingAllPages(t *Standby, areas []area, mapAfresh func()) error {
-	spans, err := ownPages(t, areas)
-	if err != nil {
-		return err
-	}
-	if err := t.noteCopying(spans); err != nil {
-		return err
-	}
-	contents := make([][]byte, len(spans))
-	for i, s := range spans {
-		contents[i] = make([]byte, s.Size())
-		if _, err := t.memory.ReadAt(contents[i], int64(s.Start)); err != nil {
-			return err
-		}
-	}
-	mapAfresh()
-	if err := t.stub.run(t.founder); err != nil {
-		return err
-	}
-	for i, s := range spans {
-		if err := writePages(t, contents[i], s.Start); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ownPages lists those that have been written to the private ones among some areas.
-func ownPages(t *Standby, areas []area) (all []precopy.Span, _ error) {
-	pagemap, err := os.Open(procPath(t.pid, "pagemap"))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = pagemap.Close() }()
-	for _, a := range areas {
-		if a.isShared() {
-			continue
-		}
-		spans, err := precopy.Filled(pagemap, a.Span)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, spans...)
-	}
-	return all, nil
 }
 
 type areaVerb int

@@ -114,7 +114,15 @@ type (
 	watchKind struct{}
 )
 
-func (fillKind) send(*Source) error       { return nil }
+func (fillKind) send(s *Source) error {
+	for _, f := range s.streamed {
+		if err := f.send(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (fillKind) receive(t *Standby) error { return t.descriptors.fill(t) }
 
 func (watchKind) send(*Source) error       { return nil }
@@ -131,6 +139,8 @@ type descriptorMessage struct {
 	Descriptors []descriptor
 	Taken       []takenDescriptor
 	Renewals    []renewal
+	// Streamed are the files whose contents fillKind sends.
+	Streamed []streamedFile
 	// Guests are those of Descriptors that are only for other processes to take.
 	Guests []int
 	// Watches has the bytes of some watchCalls.

@@ -54,6 +54,11 @@ func (k *descriptorReceiver) fill(t *Standby) error {
 	if err := k.startListeners(t); err != nil {
 		return err
 	}
+	for _, f := range m.Streamed {
+		if err := f.receive(t); err != nil {
+			return err
+		}
+	}
 	if err := fillFiles(t, m); err != nil {
 		return err
 	}

@@ -93,6 +93,8 @@ func (k *descriptorSender) send(s *Source) error {
 			return err
 		}
 	}
+	s.streamed = listStreamed(k.message.Descriptors)
+	k.message.Streamed = s.streamed
 	return s.putNow(&k.message)
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
+	"perch.example/perch/internal/move/part/precopy"
 )
 
 // A namelessFile is a memfd, a file that has been deleted, or one that was made with O_TMPFILE. No carrier takes it, so its
@@ -26,10 +27,14 @@ type namelessFile struct {
 	IsLinkable bool
 	Seals      int
 	Attributes attributes
-	Contents   []extent
+	// Contents is for a target of 0.7. Any other gets them as a [streamedFile].
+	Contents []extent
 	// Object takes the place of the contents for a mapped memfd.
 	Object sharedObject
 
+	// link leads to the source's file, and unsent has the offsets of the contents that must be streamed.
+	link   string
+	unsent []precopy.Span
 	// first is the descriptor that makes the file, if that is another.
 	first *descriptor
 	// opened is where the standby has been given the object.
@@ -98,12 +103,18 @@ func (f *namelessFile) read(s *Source, r *fileRecord) error {
 		return err
 	}
 	f.Object = s.tree.mappedMemfd(&status)
-	return f.readContents(link)
+	return f.readContents(link, s.options.StreamsContents)
 }
 
-// readContents opens the file again, since to look for holes moves an offset.
-func (f *namelessFile) readContents(link string) error {
-	file, err := os.OpenFile(link, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
+// openAgain gives the mover its own open file, since to look for holes moves an offset.
+func openAgain(link string) (*os.File, error) {
+	return os.OpenFile(link, os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
+}
+
+// readContents only lists them if they are to be streamed.
+func (f *namelessFile) readContents(link string, isStreamed bool) error {
+	f.link = link
+	file, err := openAgain(link)
 	if err != nil {
 		return err
 	}
@@ -129,6 +140,10 @@ func (f *namelessFile) readContents(link string) error {
 		}
 		if total += end - start; total > mostNamelessBytes { // Its file system has compressed it.
 			return refuse("%s has over %d MiB", f.Opening.Path, mostNamelessBytes>>20)
+		}
+		if isStreamed {
+			f.unsent = append(f.unsent, precopy.Span{Start: uint64(start), End: uint64(end)})
+			continue
 		}
 		data := make([]byte, end-start)
 		if _, err := io.ReadFull(io.NewSectionReader(file, start, end-start), data); err != nil {

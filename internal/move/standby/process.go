@@ -124,6 +124,8 @@ func membarrierCommands(state uint64) (commands uint64) {
 type processKind struct {
 	// fresh is the standby as it started.
 	fresh *processState
+	// isExpendable says that it has the highest OOM score in place of its own.
+	isExpendable bool
 }
 
 type processMessage struct {
@@ -187,10 +189,8 @@ func (k *processKind) receive(t *Standby) error {
 			return err
 		}
 	}
-	if wanted.OOMScore != had.OOMScore || wanted.OOMFloor != had.OOMFloor {
-		if err := setOOMScore(t.pid, wanted.OOMScore, wanted.OOMFloor, had.OOMFloor); err != nil {
-			return refuse("it cannot have its OOM score: %v", err)
-		}
+	if err := k.giveOOMScore(t, &had); err != nil {
+		return refuse("it cannot have its OOM score: %v", err)
 	}
 	for command := range eachBit(wanted.Membarrier &^ had.Membarrier) { // Each may wait for RCU, which the freeze must not.
 		t.stub.add(unix.SYS_MEMBARRIER, 1<<command)
@@ -205,6 +205,24 @@ func (k *processKind) receive(t *Standby) error {
 		t.stub.add(unix.SYS_UMASK, wanted.Umask)
 	}
 	return t.stub.run(t.founder)
+}
+
+// giveOOMScore makes the standby the first process that the OOM killer takes, until the freeze. That only aborts its move. The
+// rounds still try each of the source's scores, so that one which the standby cannot have is refused early.
+func (k *processKind) giveOOMScore(t *Standby, had *processState) error {
+	const highest = 1000
+	wanted := &t.process
+	if wanted.OOMScore != had.OOMScore || wanted.OOMFloor != had.OOMFloor || t.frozen && k.isExpendable {
+		k.isExpendable = false
+		if err := setOOMScore(t.pid, wanted.OOMScore, wanted.OOMFloor, had.OOMFloor); err != nil {
+			return err
+		}
+	}
+	if t.frozen || k.isExpendable {
+		return nil
+	}
+	k.isExpendable = true
+	return setOOMScore(t.pid, highest, wanted.OOMFloor, wanted.OOMFloor)
 }
 
 // setOOMScore also sets the floor below which the process may not put its score. That is the last score which a writer with

@@ -107,7 +107,7 @@ func start(t testing.TB, words ...string) *task {
 func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) *task {
 	needRoot(t)
 	k := &task{TB: t, runtime: runtime, engine: must(sharedEngine()), dir: t.TempDir(), network: newNetwork()}
-	k.source.CarriesSegments = true
+	k.source.CarriesSegments, k.source.StreamsContents = true, true
 	k.host = k.network.newHost()
 	k.network.connect(k.host)
 	check(os.WriteFile(k.dir+"/locked", nil, 0o600))

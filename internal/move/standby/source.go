@@ -47,6 +47,8 @@ type SourceOptions struct {
 	// CarriesSegments says that the task has an IPC namespace of its own, so the System V segments that it has attached can move
 	// with it. Any others are the caller's to find, by [SourceTree.Segments].
 	CarriesSegments bool
+	// StreamsContents says that the target takes the contents of nameless files in pieces, as it does from 0.8 on.
+	StreamsContents bool
 	// BeforeRepair is called in the freeze before a socket is put into repair mode, which only reading unacknowledged data
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.
@@ -109,6 +111,7 @@ type Source struct {
 	// deathSignal is what a child has asked for at its parent's death.
 	deathSignal uint64
 	guests      []guest
+	streamed    []streamedFile
 }
 
 func (tree *SourceTree) newSource(r *relative, parent *Source) *Source {

@@ -190,7 +190,7 @@ func (k *witnessKind) judgeRound(t *Standby, found []kernelstate.Difference) err
 // may have changed one since the kind read it. To list one too many only leaves it to the freeze.
 var mendedMembers = map[kernelstate.Class][]string{
 	kernelstate.Process: {
-		"signal.group", "signal.is_child_subreaper", "signal.timers", "signal.next_posix_timer_id",
+		"signal.group", "signal.oom_score_adj", "signal.is_child_subreaper", "signal.timers", "signal.next_posix_timer_id",
 		"dumpable", "fs.pwd", "fs.umask", "sighand.", "signal.rlim", "signal.it", "mm.flags", "mm.saved_auxv", "mm.aio", "mm.brk",
 		"mm.context.pkey_allocation_map", "mm.context.execute_only_pkey", "mm.start_", "mm.end_", "mm.arg_", "mm.env_",
 	},

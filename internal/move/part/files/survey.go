@@ -20,6 +20,8 @@ type Survey struct {
 	Size
 	// OtherDisk is the part of Disk that is not on the ledger's file system.
 	OtherDisk uint64
+	// Names counts those that a move would list.
+	Names int
 	// Paths are the first of those among the machine's files that the task may write.
 	Paths []string
 	// Obstacles hold for every target.
@@ -115,6 +117,7 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	} else if ok {
 		return []claim{{r.given, top.inode, 0, *o, false}}, nil
 	}
+	survey.Names += len(names)
 	sent := slices.DeleteFunc(slices.Clone(names), func(n *name) bool { // the target may have its own
 		return !private && !n.mine && r.flags&(flagReadOnly|flagPartial) != 0
 	})

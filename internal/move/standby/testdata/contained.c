@@ -276,6 +276,23 @@ static void dropped_copies(void) {
 	}
 }
 
+// The second question fills a hole in a large heap, whose two sides the standby has mapped apart. Its file comes only in the freeze.
+static void filled_hole(void) {
+	enum { size = 64 << 20, view_size = 8 << 20 };
+	long *heap = mmap(0, size, RW, anonymous, -1, 0), *view = mmap(0, view_size, RW, MAP_PRIVATE, new_file("/mnt/table", view_size), 0);
+	for (long i = 0; i < size / 8; i += page / 8) heap[i] = view[i % (view_size / 8)] = i;
+	CHECK(!madvise(heap + page, 3 * page, MADV_DONTNEED) && !munmap(heap + size / 16, page));
+	FOR_EACH_QUESTION if (count == 2) CHECK(mmap(heap + size / 16, page, RW, anonymous | MAP_FIXED, -1, 0) != MAP_FAILED);
+}
+
+static void deleted_files(void) {
+	enum { files = 32, size = 2 << 20 };
+	static char data[size], got[size];
+	int fds[files];
+	for (int i = 0; i < files; i++) CHECK((fds[i] = new_file("/mnt/spool", 0)) >= 0 && !unlink("/mnt/spool") && pwrite(fds[i], memset(data, i, size), size, i * page) == size);
+	FOR_EACH_QUESTION for (int i = 0; i < files; i++) CHECK(pread(fds[i], got, size, i * page) == size && !memcmp(got, memset(data, i, size), size));
+}
+
 static void own_memory(void) {
 	FOR_EACH_QUESTION if (count == 2 && open("/proc/self/mem", O_RDWR) < 0) unsupported();
 }
@@ -639,6 +656,8 @@ int main(int argc, char **argv) {
 	KIND(late_locks);
 	KIND(dropped_pages);
 	KIND(dropped_copies);
+	KIND(filled_hole);
+	KIND(deleted_files);
 	KIND(own_memory);
 	KIND(locked_memory);
 	KIND(all_locked);
