@@ -79,3 +79,27 @@ Versions before 3.31 have the known layout, and later ones open with `O_NOFOLLOW
 
 If a later version moves those fields, its databases are refused, unless they are unlocked, and empty or encrypted.
 Two other hazards were first only listed here, and both proved real: [an old version](bugs/drain-makes-sqlcipher-lose-commits.md), and [a goroutine](bugs/move-misleads-a-goroutine-in-sqlite.md).
+
+## Refusing by evidence
+
+Firebird, Samba and Varnish [lost data](bugs/move-makes-a-server-take-its-file-for-another.md) for the same reason, and the dry run had called them live. A cure for one program at a time would not end that.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Change every copy of the pair | Two small numbers in a row are also ordinary data, which that would damage in silence. |
+| Change every whole `struct stat` of an open file | It would cure Varnish. But a program may also have the bare pair, as the key of a table, and the two would then disagree: gnulib's `fts` aborts on that. It was only reasoned through. |
+| Refuse for any copy of the pair in memory | Every `fstat` leaves one on a stack, or in a collector's heap. It was not measured. |
+| **Refuse for a copy in a place that shows it is kept** | Chosen. Those are the name or contents of writable shared memory, and, in the heap of `brk`, a whole `struct stat` or the pair beside its descriptor's number. |
+
+It caught all four servers. Of 21 rows of the census it refused none: Redis, memcached, MariaDB, PostgreSQL, etcd, NATS, nginx (twice), HAProxy, Varnish without its logger, BIND, Apache, PHP-FPM, gunicorn, uWSGI, Tomcat, sshd, supervisord, rsyslog and two kinds of `tail`. The other rows were not run.
+
+The dynamic loader's list has a public start and can be verified against the mapped files, so it is [changed instead](bugs/move-makes-dlopen-give-another-library.md), as SQLite's records are.
+
+The search is no proof. It misses numbers that are:
+
+- of a file that is not open, or of a directory;
+- in an interpreter's objects, a collector's heap, a thread's arena or a file that is not mapped;
+- both under 256, as for the first files of a tmpfs, unless they are in a `struct stat` or a name;
+- beyond its budget, which is 64 MiB each of shared memory and of heaps, and 8 and 2 MiB for what begins during the copy. It takes the smallest areas first.
+
+No new attempt was made at keeping the numbers. A file system for each volume, on a device whose number the cluster reserves, would do that for volumes, but not for Varnish's tmpfs.

@@ -50,7 +50,7 @@ const (
 	byWitness
 	// byKind: a kind of package standby carries or refuses the state.
 	byKind
-	// byPipeline: the stop, or the reading of the surroundings or the outskirts, makes the same check.
+	// byPipeline: another row, the stop, or the reading of the surroundings or the outskirts makes the same check.
 	byPipeline
 	// harmless: only CRIU would lose the state, only a program has it, or it cannot change.
 	harmless
@@ -76,6 +76,8 @@ var checks = []check{
 	{at: beforeCRIU, tree: confirmed(checkRings), remedy: "close it"},
 	{at: held, tree: checkStoppedRings},
 	{at: running | dumping | standing, tree: checkNoDebts},
+	{at: running, tree: confirmed(checkKeepsNoFileID(searchAhead)), covered: byPipeline},
+	{at: dumping | standing, tree: checkKeepsNoFileID(searchInFreeze)},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles, covered: byKind},
 	{at: running, tree: checkDescriptors, remedy: "close it", covered: byWitness},

@@ -38,6 +38,7 @@ type omitted struct {
 	Ghosts      []ghost        `json:"ghosts,omitempty"`
 	CgroupFiles []string       `json:"cgroup_files,omitempty"`
 	Databases   databases      `json:"databases,omitzero"`
+	Loaders     loaders        `json:"loaders,omitempty"`
 	LinkNews    []linkNews     `json:"link_news,omitempty"`
 	Vectors     []vectorSum    `json:"vectors,omitempty"` // which a target only compares
 	WatchGap    *watchGap      `json:"watch_gap,omitempty"`
@@ -53,7 +54,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [19]error
+	var errs [20]error
 	gap, err := beginWatchGap(tree)
 	if err != nil {
 		return err
@@ -79,6 +80,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Endings, errs[16] = readEndings(tree.Root)
 	o.Readers, errs[17] = readWaitingReaders(tree)
 	o.LeftBytes, errs[18] = readLeftBytes(tree)
+	o.Loaders, errs[19] = readLoaders(tree)
 	o.Stops, o.Continued = tree.brake.stops(), tree.brake.continued(tree)
 	return errors.Join(errs[:]...)
 }
@@ -211,6 +213,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		return err
 	}
 	if err := o.Databases.translate(ids); err != nil {
+		return err
+	}
+	if err := o.Loaders.translate(ids); err != nil {
 		return err
 	}
 	if err := remakeKeyrings(tree, o.Keyrings); err != nil {

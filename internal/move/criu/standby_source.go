@@ -128,6 +128,9 @@ func (d *standbyDeparture) sendSurroundings(tree Tree, out *sender) error {
 		if s.Databases, err = readDatabases(tree); err != nil {
 			return err
 		}
+		if s.Loaders, err = readLoaders(tree); err != nil {
+			return err
+		}
 	}
 	return out.stream(surroundingsStream(tree), s.write)
 }

@@ -48,6 +48,7 @@ type standbyArrival struct {
 	pending   sync.WaitGroup
 	unapplied error
 	databases databases
+	loaders   loaders
 }
 
 type arrivals []*standbyArrival
@@ -118,7 +119,7 @@ func (a *standbyArrival) receiveSurroundings(from io.Reader) error {
 	if err := s.read(from); err != nil {
 		return err
 	}
-	a.databases = s.Databases
+	a.databases, a.loaders = s.Databases, s.Loaders
 	return mover.Fallback(a.workload.arrange(s))
 }
 
@@ -214,6 +215,10 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 	if err := a.databases.translate(a.standby.PIDs()); err != nil {
 		return err
 	}
+	if err := a.loaders.translate(a.standby.PIDs()); err != nil {
+		return err
+	}
+	stamp.Detail("target: translated")
 	if err := a.workload.hold(); err != nil {
 		return err
 	}

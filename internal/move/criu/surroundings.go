@@ -29,6 +29,7 @@ type surroundings struct {
 	// Tmpfs has the files of each, by its mount point.
 	Tmpfs     map[string]node
 	Databases databases
+	Loaders   loaders
 
 	// segments are the System V segments that some process has attached, which the engine must carry. They are not sent.
 	segments []int

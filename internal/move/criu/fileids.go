@@ -1,0 +1,111 @@
+package criu
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/move/part/fileids"
+	"perch.example/perch/mover"
+)
+
+// A file's copy has other device and inode numbers. This file refuses a task that is seen to know a file by them, and tells the
+// dynamic loader the new ones. databases.go does that for SQLite.
+
+// The search reads about 2 GiB a second. In the freeze it is for what has begun during the copy, such as a client's session.
+var (
+	searchAhead    = fileids.Budget{Shared: 64 << 20, Heaps: 64 << 20}
+	searchInFreeze = fileids.Budget{Shared: 8 << 20, Heaps: 2 << 20}
+)
+
+// checkKeepsNoFileID returns a check that fails if a tree would take the copy of an open file for another file.
+func checkKeepsNoFileID(budget fileids.Budget) func(Tree) error {
+	return func(tree Tree) error {
+		search, processes := fileids.Search{Budget: budget}, map[int]status{}
+		err := tree.eachProcess(func(pid int, s status) error {
+			search.PIDs, processes[pid] = append(search.PIDs, pid), s
+			all, err := listButSockets(pid, s)
+			for _, d := range all {
+				if d.isNamedFile() {
+					search.Files = append(search.Files, fileids.File{PID: pid, FD: d.number})
+				}
+			}
+			if gone(err) {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		search.IsTranslated = func(f fileids.File) bool {
+			suspects, _, _ := listSuspects(process{pid: f.PID, status: processes[f.PID]}) // A failure leaves the evidence standing.
+			return slices.ContainsFunc(suspects, func(s suspect) bool { return s.number == f.FD })
+		}
+		found, err := search.Run()
+		if found == nil {
+			return err
+		}
+		name, _ := os.Readlink(descriptor{pid: found.File.PID, number: found.File.FD}.link()) // The name is only for people.
+		return mover.Obstacle{
+			Reason: fmt.Sprintf("process %q knows %s by its device and inode numbers, which are in %s, and would take its copy for another file",
+				processes[found.File.PID].name, name, found.Where),
+			Remedy: "have it close the file, or move it cold",
+		}
+	}
+}
+
+// isNamedFile is false for the kernel's own files too.
+func (d descriptor) isNamedFile() bool {
+	isKernels := strings.HasPrefix(d.name, "/proc/") || strings.HasPrefix(d.name, "/sys/")
+	return strings.HasPrefix(d.name, "/") && !isKernels && !strings.HasSuffix(d.name, deletedMark)
+}
+
+// loaders are by the id of each process in the tree's own PID namespace. A target of 0.7 passes over them.
+type loaders map[int]fileids.Loader
+
+// readLoaders is for a tree that cannot run.
+func readLoaders(tree Tree) (all loaders, _ error) {
+	var mu sync.Mutex
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	unlisted := tree.eachProcess(func(pid int, s status) error {
+		jobs.Go(func() error {
+			found, err := fileids.FindLoader(pid)
+			if gone(err) || err == nil && found.First == 0 { // A zombie has no memory.
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if all == nil {
+				all = loaders{}
+			}
+			all[s.ownID] = found
+			return err
+		})
+		return nil
+	})
+	err := cmp.Or(jobs.Wait(), unlisted)
+	return all, err
+}
+
+// translate takes the caller's id for each process of the restored tree.
+func (all loaders) translate(ids map[int]int) error {
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	for process, loader := range all {
+		jobs.Go(func() error {
+			if err := loader.Translate(ids[process]); err != nil {
+				return fmt.Errorf("tell the loader in process %d of its libraries' copies: %w", process, err)
+			}
+			return nil
+		})
+	}
+	return jobs.Wait()
+}

@@ -1,0 +1,169 @@
+package fileids
+
+import (
+	"bytes"
+	"cmp"
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// The loaders of glibc and musl know each library by its ID, and dlopen returns a loaded one that has the new file's. A copy may
+// take the ID that another library had, as when a task comes back to a host. So a move writes the copies' IDs into the list.
+//
+// Only the start of an entry, struct link_map, is public. The source finds where the ID is, and the target writes there.
+
+// A Loader says where a process's list of libraries is.
+type Loader struct {
+	// First is the address of the first entry, and Offset that of the ID within each.
+	First, Offset uint64
+}
+
+// A linkMap is the public start of an entry.
+type linkMap struct{ Base, Name, Dynamic, Next uint64 }
+
+const (
+	// entrySize is more than any version's entry has before its ID.
+	entrySize = 1536
+	// mostEntries ends the walk of a damaged list, and mostHeaders that of a damaged program.
+	mostEntries, mostHeaders = 1 << 16, 256
+)
+
+// A process is one that cannot run.
+type process struct {
+	pid    int
+	memory *os.File
+	areas  []area
+}
+
+func openProcess(pid, access int) (*process, error) {
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/task/%[1]d/mem", pid), access, 0)
+	return &process{pid: pid, memory: memory}, err
+}
+
+func (p *process) close() { _ = p.memory.Close() }
+
+// read returns fewer bytes, or none, where nothing is mapped.
+func (p *process) read(at uint64, size int) []byte {
+	b := make([]byte, size)
+	n, _ := p.memory.ReadAt(b, int64(at))
+	return b[:n]
+}
+
+// words is read for 64-bit values.
+func words(b []byte) []uint64 {
+	all := make([]uint64, len(b)/8)
+	for i := range all {
+		all[i] = binary.LittleEndian.Uint64(b[8*i:])
+	}
+	return all
+}
+
+// valueOf looks a tag up among pairs of words, which end with the tag zero.
+func valueOf(pairs []uint64, tag uint64) uint64 {
+	for ; len(pairs) >= 2 && pairs[0] != 0; pairs = pairs[2:] {
+		if pairs[0] == tag {
+			return pairs[1]
+		}
+	}
+	return 0
+}
+
+// firstEntry goes the way of a debugger, and returns zero for a program without a loader.
+func (p *process) firstEntry() (uint64, error) {
+	const headersTag, countTag = 3, 5 // AT_PHDR and AT_PHNUM
+	vector, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/auxv", p.pid))
+	if err != nil {
+		return 0, err
+	}
+	const headerWords, addressWord, sizeWord = 7, 2, 5 // of an Elf64_Phdr
+	at, count := valueOf(words(vector), headersTag), min(valueOf(words(vector), countTag), mostHeaders)
+	var bias, dynamic, size uint64
+	for h := words(p.read(at, int(count)*8*headerWords)); len(h) >= headerWords; h = h[headerWords:] {
+		switch elf.ProgType(uint32(h[0])) {
+		case elf.PT_PHDR:
+			bias = at - h[addressWord]
+		case elf.PT_DYNAMIC:
+			dynamic, size = h[addressWord], min(h[sizeWord], 16*pageSize)
+		default:
+		}
+	}
+	debug := words(p.read(valueOf(words(p.read(bias+dynamic, int(size))), uint64(elf.DT_DEBUG)), 16)) // struct r_debug
+	if len(debug) < 2 {
+		return 0, nil
+	}
+	return debug[1], nil
+}
+
+// eachLibrary visits the entries whose files are mapped, each with that file's area, until visit has had enough.
+func (p *process) eachLibrary(first uint64, size int, visit func(at uint64, entry []byte, file area) (enough bool, _ error)) (err error) {
+	if p.areas, err = areasOf(p.pid); err != nil {
+		return err
+	}
+	for at, n := first, 0; at != 0 && n < mostEntries; n++ {
+		entry := p.read(at, size)
+		var public linkMap
+		if _, err := binary.Decode(entry, binary.LittleEndian, &public); err != nil {
+			return nil // The task has damaged its list, and that is no concern of a move's.
+		}
+		i, _ := slices.BinarySearchFunc(p.areas, public.Dynamic+1, func(a area, end uint64) int { return cmp.Compare(a.end, end) })
+		if i < len(p.areas) && p.areas[i].start <= public.Dynamic && p.areas[i].hasFile() {
+			if enough, err := visit(at, entry, p.areas[i]); enough || err != nil {
+				return err
+			}
+		}
+		at = public.Next
+	}
+	return nil
+}
+
+func (id ID) bytes() []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, id.Dev), id.Ino)
+}
+
+// FindLoader returns the zero value for a process without a list, or whose list has the ID of none of its libraries.
+func FindLoader(pid int) (found Loader, _ error) {
+	p, err := openProcess(pid, os.O_RDONLY)
+	if err != nil {
+		return found, err
+	}
+	defer p.close()
+	first, err := p.firstEntry()
+	if err != nil || first == 0 {
+		return found, err
+	}
+	err = p.eachLibrary(first, entrySize, func(_ uint64, entry []byte, file area) (bool, error) {
+		id, _, err := identify(file.link())
+		if offset := bytes.Index(entry, id.bytes()); err == nil && offset > 0 && offset%8 == 0 {
+			found = Loader{first, uint64(offset)}
+		}
+		return found.First != 0, err
+	})
+	return found, err
+}
+
+// Translate gives the list of a restored process, which has yet to run, the IDs that its libraries have now.
+func (l Loader) Translate(pid int) error {
+	if l.Offset > entrySize {
+		return fmt.Errorf("the source says that a loader keeps its IDs at offset %d", l.Offset)
+	}
+	p, err := openProcess(pid, os.O_RDWR)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	size := int(l.Offset) + idSize
+	return p.eachLibrary(l.First, size, func(at uint64, entry []byte, file area) (bool, error) {
+		// The loader has noted no ID for the program, or for itself.
+		if len(entry) < size || bytes.Equal(entry[l.Offset:], ID{}.bytes()) {
+			return false, nil
+		}
+		id, _, err := identify(file.link())
+		if err == nil && !bytes.Equal(entry[l.Offset:], id.bytes()) {
+			_, err = p.memory.WriteAt(id.bytes(), int64(at+l.Offset))
+		}
+		return false, err
+	})
+}
