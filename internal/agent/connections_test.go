@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -70,8 +71,7 @@ func TestWhatADeadGatewayWasSentIsForgottenOnceItIsAcknowledged(t *testing.T) {
 	if dead == mover.Locator {
 		live = third
 	}
-	header := append([]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
-	r.hosts[live.Locator].guests[live.ID].port.Send(r.now, peer.ID, append(header, tcpSegment(7, flagACK, 1, 1007, "")...))
+	r.answerFromOutside(live, tcpSegment(7, flagACK, 1, 1007, ""))
 	r.run(3 * time.Second)
 	if _, times := heard("request"); times != 1 {
 		t.Errorf("it left %d times", times)
@@ -151,4 +151,56 @@ func TestAGatewaysRepairsGrowWithTheirReceipts(t *testing.T) {
 	if n := r.heard(mover, "request"); n < segments {
 		t.Errorf("%d segments have come", n)
 	}
+}
+
+func (*rigGuest) Opens(_ addr.ID, payload []byte) bool {
+	return strings.HasSuffix(string(payload), "opening")
+}
+
+func TestAGatewayThatHasStalledOpensNoConnectionAgain(t *testing.T) {
+	for _, stall := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		r, heard := withGateways(t)
+		stalled, _ := heard("first")
+		live := mover
+		if stalled == mover.Locator {
+			live = third
+		}
+		wakes := r.now.Add(stall)
+		r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+			if to != stalled || !r.now.Before(wakes) {
+				return false
+			}
+			m.Waited = wakes.Sub(r.now)
+			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, m) }}, wakes)
+			return true
+		})
+		r.sayOutside(tcpSegment(7, flagACK, 1000, 1, "opening"))
+		r.run(70 * time.Millisecond)
+		r.answerFromOutside(live, tcpSegment(7, flagACK, 1, 1007, ""))
+		r.run(3 * time.Second)
+		if at, times := heard("opening"); times != 1 || at != live.Locator {
+			t.Errorf("with a stall of %v it left %d times, at host %d", stall, times, at)
+		}
+	}
+}
+
+func TestGatewaysWithLongQueuesStillOpenConnections(t *testing.T) {
+	r, heard := withGateways(t)
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		if to != hostC {
+			m.Waited = 80 * time.Millisecond
+			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, m) }}, r.now.Add(m.Waited))
+		}
+		return to != hostC
+	})
+	r.sayOutside(tcpSegment(7, flagACK, 1000, 1, "opening"))
+	r.run(2 * time.Second)
+	if _, times := heard("opening"); times == 0 {
+		t.Error("it never left")
+	}
+}
+
+func (r *rig) answerFromOutside(gateway addr.Mapping, segment string) {
+	header := append([]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
+	r.hosts[gateway.Locator].guests[gateway.ID].port.Send(r.now, peer.ID, append(header, segment...))
 }

@@ -21,5 +21,13 @@ in place of renumbering it. [The design](../segments-and-connections.md) has the
 **Cost.** A table entry for each connection that has a segment in flight. If an outage loses an outside client's first segment, that waits for the
 client's timer, which can take as long as the outage did.
 
-**What is left.** A gateway that stalls still forwards the segments in its socket when it wakes, although another gateway may have carried
-their copies. That is a late first sending, and no repeat, but a server with SYN cookies can read its request twice.
+**A gateway that was only paused** did the same, as a look for other cases showed: up to 351 of 500 requests came twice (`paused-gateway-makes-a-server-get-requests-twice`).
+It woke, and forwarded the segments in its socket, whose copies another gateway had carried. A gateway now ignores a connection's first segment that
+has waited there for 32 ms, once, and its origin sends it again if it has not been acknowledged. `TestAGatewayThatHasStalledOpensNoConnectionAgain` failed before.
+One or two requests still came twice, since SYNs collided in the gateway's table. That now has sets of seven, in 1 MiB and not half of that.
+At a gateway with a lasting queue, each new connection to the outside passes that queue once more.
+
+**What is left.** Each of these needs two gateways and a server that has sent SYN cookies.
+
+- A gateway knows a first segment only if the SYN passed it too, and it may forget a SYN once about ten thousand others have passed.
+- It forwards what it had read before it stalled, and a second copy however long that has waited.

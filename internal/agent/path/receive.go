@@ -86,7 +86,7 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 		p.sizing.confirm(m)
 	}
 	l.takeEcho(now, p, m)
-	if l.enqueues(now, p, m) {
+	if p.ignoresOpening(now, m) || l.enqueues(now, p, m) {
 		l.arrival.peer = nil
 		return wire.Arrived
 	}

@@ -81,6 +81,15 @@ func TestAGatewayKnowsTheSegmentsThatCouldOpenAConnectionAgain(t *testing.T) {
 	h := new(handshakes)
 	header := segment.Header{From: netip.AddrPortFrom(outsider, 40000), To: netip.AddrPortFrom(self.Addr(), 80), Flags: segment.SYN, Seq: 7}
 	h.note(header.Build().Packet)
+	for other := range uint32(1000) {
+		header.Seq = 1000 + other
+		h.note(header.Build().Packet)
+	}
+	for other := range uint32(1000) {
+		if h.find(header.From, header.To, 1000+other) == nil {
+			t.Fatalf("SYN %d of a burst of 1,000 was forgotten", other)
+		}
+	}
 	for seq, want := range map[uint32]bool{7: false, 8: true, 11: true, 12: false} {
 		header.Flags, header.Seq = segment.ACK, seq
 		if got := h.opens(header.Build(1).Packet); got != want {

@@ -13,14 +13,21 @@ import (
 // An outside client takes the time since the SYN whose clock is echoed for its first round trip. After an outage that is the
 // first SYN, and the client would sleep for five times the outage over its next loss. From an echo of 0 it measures nothing.
 
-// handshakes remembers which SYNs from outside have been repeated. Its size is fixed, so a flood only makes it forget.
-type handshakes [1 << 16]atomic.Uint64
+// handshakes remembers the SYNs that have passed, and which have been repeated. Its size is fixed, so a flood only makes it forget.
+type handshakes [1 << 14]handshakeSet
+
+// A handshakeSet fills one cache line. Its oldest mark makes way, so a SYN outlasts about ten thousand later ones.
+type handshakeSet struct {
+	marks [7]atomic.Uint64
+	added atomic.Uint64
+}
 
 const repeatedBit = 1
 
 var handshakeSeed = maphash.MakeSeed()
 
-func (h *handshakes) find(client, server netip.AddrPort, seq uint32) (slot *atomic.Uint64, mark uint64) {
+// locate returns a SYN's set, and its mark without repeatedBit.
+func (h *handshakes) locate(client, server netip.AddrPort, seq uint32) (set *handshakeSet, mark uint64) {
 	hash := maphash.Comparable(handshakeSeed, struct {
 		client, server netip.AddrPort
 		seq            uint32
@@ -28,18 +35,32 @@ func (h *handshakes) find(client, server netip.AddrPort, seq uint32) (slot *atom
 	return &h[hash%uint64(len(h))], hash &^ repeatedBit
 }
 
-// note is given each packet from outside.
-func (h *handshakes) note(packet []byte) {
-	if s, ok := segment.Parse(packet); ok && s.Has(segment.SYN) && !s.Has(segment.ACK) {
-		slot, mark := h.find(s.From(), s.To(), s.Seq())
-		if slot.Load()&^repeatedBit == mark {
-			mark |= repeatedBit
+// find returns the place of a SYN's mark, or nil.
+func (h *handshakes) find(client, server netip.AddrPort, seq uint32) *atomic.Uint64 {
+	set, mark := h.locate(client, server, seq)
+	for i := range set.marks {
+		if set.marks[i].Load()&^repeatedBit == mark {
+			return &set.marks[i]
 		}
-		slot.Store(mark)
 	}
+	return nil
 }
 
-// opens reports whether a packet from outside is the first of its connection after the SYN, which a listener would take
+// note is given each packet that passes, either way.
+func (h *handshakes) note(packet []byte) {
+	s, ok := segment.Parse(packet)
+	if !ok || !s.Has(segment.SYN) || s.Has(segment.ACK) {
+		return
+	}
+	if known := h.find(s.From(), s.To(), s.Seq()); known != nil {
+		known.Or(repeatedBit)
+		return
+	}
+	set, mark := h.locate(s.From(), s.To(), s.Seq())
+	set.marks[set.added.Add(1)%uint64(len(set.marks))].Store(mark)
+}
+
+// opens reports whether a packet is the first of its connection after the SYN, which a listener would take
 // for a SYN cookie. Linux lets that be numbered up to three bytes late.
 func (h *handshakes) opens(packet []byte) bool {
 	const slack = 3
@@ -48,7 +69,7 @@ func (h *handshakes) opens(packet []byte) bool {
 		return false
 	}
 	for late := range uint32(slack + 1) {
-		if slot, mark := h.find(s.From(), s.To(), s.Seq()-1-late); slot.Load()&^repeatedBit == mark {
+		if h.find(s.From(), s.To(), s.Seq()-1-late) != nil {
 			return true
 		}
 	}
@@ -61,10 +82,15 @@ func (q *queue) TakeOver(_ time.Time, peer addr.ID, payload []byte, _ time.Time)
 	return q.gateway.handshakes.opens(appendUnpacked(nil, q.port.ID(), peer, payload))
 }
 
+// Opens implements path.OpeningWatcher.
+func (q *queue) Opens(from addr.ID, payload []byte) bool {
+	return isPacket(payload) && q.gateway.handshakes.opens(appendUnpacked(nil, from, q.port.ID(), payload))
+}
+
 // withoutEcho returns a sealed copy of a packet that accepts a repeated SYN, and nil for any other.
 func (h *handshakes) withoutEcho(packet []byte) []byte {
 	if s, ok := segment.Parse(packet); ok && s.Has(segment.SYN) && s.Has(segment.ACK) {
-		if slot, mark := h.find(s.To(), s.From(), s.Ack()-1); slot.Load() == mark|repeatedBit {
+		if known := h.find(s.To(), s.From(), s.Ack()-1); known != nil && known.Load()&repeatedBit != 0 {
 			return s.WithEcho(0).Packet
 		}
 	}

@@ -145,6 +145,7 @@ func (q *queue) Refused(now time.Time, peer addr.ID, payload []byte) {
 func (q *queue) writeOut() {
 	if q.writing {
 		_, packet := q.out.finish()
+		q.gateway.handshakes.note(packet)
 		if changed := q.gateway.handshakes.withoutEcho(packet); changed != nil {
 			q.out.load(changed)
 		}
