@@ -800,6 +800,7 @@ class Judge:
             def void(i): return i > 0 and ((s.forgettable(all[i]["t"]) or INF) < r["t"] or not all[i]["id"] and void(i - 1))  # a removal names the last holder
             first = max(i for i, w in enumerate(all) if w["t"] < since and not void(i))
             may = [w["id"] for w in all[first:] if w["t0"] < r["t"]]
+            may += [w["id"] for w in s.R["maybenamed"] if w["name"] == r["name"] and all[first]["t"] < w["t0"] < r["t"]]
             if r["by"] != "store" and s.around(r["t"] - 3 * S, r["t"]):  # a router that is cut off may give a pod's deleted task
                 may += [p["id"] for p in s.R["pod"] if p["pod"] == r["name"] and p["t0"] < r["t"]]
             if r["by"] == "store": check("Names", r["id"] in may, "the store gave a name's wrong holder", r, may, s.when(r["t"]))
@@ -811,7 +812,7 @@ class Judge:
         for a, b in zip(s.R["term"], s.R["term"][1:]): check("Terms", a["term"] < b["term"], "a term did not rise", a, b)
         for r in s.R["under"]:
             ended = any(f["what"] in ("restore", "vouch") and f["t0"] < r["t"] and f["t1"] > r["t0"] for f in s.R["fault"])
-            if r["term"] != r["latest"]: check("Terms", reason(r["res"]) == "stale_term", "a write of an old term was taken", r)
+            if r["term"] != r["latest"]: check("Terms", reason(r["res"]) == "stale_term" or ended and reason(r["res"]) == "forgotten", "a write of an old term was taken", r)
             else: check("Terms", ended or reason(r["res"]) != "stale_term", "a write of the present term was refused", r)
 
     def mirror(s):

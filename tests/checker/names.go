@@ -29,9 +29,12 @@ func namer(d dice, i int) {
 			next, q.Address, q.Name = 0, text(holder), ""
 		}
 		t0 := now()
-		if settle(q).(outcome).GetResult().Outcome == pb.Outcome_OUTCOME_COMMITTED {
+		switch settle(q).(outcome).GetResult().Outcome {
+		case pb.Outcome_OUTCOME_COMMITTED:
 			holder = next
 			put("named", M{"t0": t0, "name": nameOf(i), "id": holder})
+		case pb.Outcome_OUTCOME_UNKNOWN: // a recovery has forgotten it, and it may have committed first
+			put("maybenamed", M{"t0": t0, "name": nameOf(i), "id": next})
 		}
 	}
 }

@@ -693,3 +693,5 @@ deadline-waits-twice-for-a-hung-target: missed-case
 guides-second-restore-takes-the-first-ones-backup: interface
 cold-move-starts-a-program-in-another-directory: platform
 cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
+drains-checks-count-as-drops: missed-case
+checker-forgets-unknown-writes: test

@@ -132,7 +132,7 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		p.answerPing(from, m)
 	case *wire.Handoff: // the keeper's
 		p.met.add(from)
-	case *wire.Census, *wire.Orders: // the keeper's
+	case *wire.Census, *wire.Check, *wire.Orders: // the keeper's
 	default:
 		if !p.routes.Receive(now, from, m) {
 			p.unexpected++
