@@ -81,6 +81,14 @@ func (h Header) BuildSACK(b Block) Segment {
 	return s.Seal()
 }
 
+// BuildTimed returns a sealed segment with timestamps.
+func (h Header) BuildTimed(clock, echo uint32) Segment {
+	s := h.Build()
+	s.Packet = be.AppendUint32(be.AppendUint32(append(s.Packet, optionNop, optionNop, optionTimestamps, 10), clock), echo)
+	s.Packet[ipHeader+12] = byte(len(s.Packet)-ipHeader) << 2
+	return s.Seal()
+}
+
 func (s Segment) dataAt() int { return s.at + int(s.Packet[s.at+12]>>4)*4 }
 
 // From returns the source.
@@ -243,10 +251,7 @@ func (s Segment) hide(at int) Segment {
 // It reports false if the segment has no timestamps.
 func (s Segment) Echoing(echo uint32) (Segment, bool) {
 	clock, ok := s.Timestamp()
-	ack := Header{s.From(), s.To(), ACK, s.Seq(), s.Ack(), s.Window()}.Build()
-	ack.Packet = be.AppendUint32(be.AppendUint32(append(ack.Packet, optionNop, optionNop, optionTimestamps, 10), clock), echo)
-	ack.Packet[ipHeader+12] = byte(len(ack.Packet)-ipHeader) << 2
-	return ack.Seal(), ok
+	return Header{s.From(), s.To(), ACK, s.Seq(), s.Ack(), s.Window()}.BuildTimed(clock, echo), ok
 }
 
 // WithEcho returns a sealed copy with another echo of its receiver's clock, if it has timestamps.

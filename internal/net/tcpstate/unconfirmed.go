@@ -56,15 +56,39 @@ func (g *gathering) acknowledgeAt(f flow, ack segment.Segment, seq uint32) {
 	g.segments[f] = append(slices.DeleteFunc(g.segments[f], isAcknowledgement), ack.Carrying(seq, segment.ACK, nil))
 }
 
-// numberedAsBefore returns a restored socket's answer to a stray, for its peer. The socket cannot tell whether it is
-// unconfirmed, but then the old one's segments end with an acknowledgement that is numbered at the start of their data.
+// unconfirmedAck returns the acknowledgement that ends an old socket's segments, if it is numbered at the start of their
+// data. That shows that the socket was unconfirmed, which the restored one cannot tell.
+func unconfirmedAck(old []segment.Segment) (_ segment.Segment, unconfirmed bool) {
+	if len(old) == 0 {
+		return segment.Segment{}, false
+	}
+	ack := old[len(old)-1]
+	startsThere := func(s segment.Segment) bool { return !s.Bare() && s.Seq() == ack.Seq() }
+	return ack, isAcknowledgement(ack) && slices.ContainsFunc(old, startsThere)
+}
+
+// numberedAsBefore returns a restored socket's answer to a stray, for its peer.
 func numberedAsBefore(answer segment.Segment, old []segment.Segment) segment.Segment {
-	if len(old) == 0 || !isAcknowledgement(old[len(old)-1]) {
-		return answer
+	if ack, unconfirmed := unconfirmedAck(old); unconfirmed {
+		return answer.Carrying(ack.Seq(), segment.ACK, nil)
 	}
-	seq := old[len(old)-1].Seq()
-	if !slices.ContainsFunc(old, func(s segment.Segment) bool { return !s.Bare() && s.Seq() == seq }) {
-		return answer
+	return answer
+}
+
+// restoreEchoes has each restored socket that was unconfirmed echo the timestamp that the old one did, and not zero. A
+// cookie keeps the window's scale there. Without it the peer would send only a few bytes in each round trip.
+func (s *still) restoreEchoes(old map[flow][]segment.Segment) {
+	var acks map[flow]segment.Segment
+	for f, segments := range old {
+		if ack, unconfirmed := unconfirmedAck(segments); unconfirmed {
+			put(&acks, f, ack)
+		}
 	}
-	return answer.Carrying(seq, segment.ACK, nil)
+	for _, restored := range findAll(s.kernel, s.self, acks) {
+		ack := acks[restored.flow]
+		if clock, timed := ack.Echo(); timed && restored.exists() {
+			sent := flight{socket: restored, Block: segment.Block{Start: ack.Seq()}}
+			s.give(sent.update(s, ack.Ack(), restored.info.Snd_wnd).BuildTimed(clock, 0))
+		}
+	}
 }

@@ -2,6 +2,8 @@ package tcpstate
 
 import (
 	"bytes"
+	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/net/segment"
+	"perch.example/perch/tests/known"
 )
 
 // cookieOnly returns a connection of which the server has only the SYN cookie that it gave out.
@@ -29,6 +32,34 @@ func probeWindow(fd *int) {
 	for _, mode := range []int{unix.TCP_REPAIR_ON, unix.TCP_REPAIR_OFF} {
 		must(0, unix.SetsockoptInt(*fd, unix.SOL_TCP, unix.TCP_REPAIR, mode))
 	}
+}
+
+// scalesAgree fails if the ends of two tasks' only connection read each other's windows in other units.
+func scalesAgree(client, server *task) error {
+	scales := func(k *task) (both uint8) {
+		must(0, withTable(k.stack, k.id, func(t *table) error {
+			both = must(t.listAny(connections, withInfo, t.throughDevice))[0].scales
+			return nil
+		}))
+		return both
+	}
+	if c, s := scales(client), scales(server); c != bits.RotateLeft8(s, 4) {
+		return fmt.Errorf("the client's window scales are %#x, and the server's %#x", c, s)
+	}
+	return nil
+}
+
+// A cookie keeps the window's scale in the timestamp that the client echoes.
+func TestAClientThatMovesBeforeItSendsKeepsItsWindowScale(t *testing.T) {
+	t.Parallel()
+	client, server, c := cookieOnly(t)
+	client.move()
+	must(unix.Write(*c, noise[:100]))
+	eventually(t, "the server has the connection", func() bool {
+		exchange(client, server)
+		return server.accept() != nil
+	})
+	known.Fails(t, "move-loses-a-cookies-window-scale", scalesAgree(client, server))
 }
 
 func TestAPeerThatHasOnlyACookieResetsNothing(t *testing.T) {
@@ -79,6 +110,9 @@ func TestAPeerThatHasOnlyACookieResetsNothing(t *testing.T) {
 				got := make([]byte, size)
 				if must(unix.Read(*s, got)); !bytes.Equal(got, noise[:size]) {
 					t.Errorf("the server read %x", got)
+				}
+				if err := scalesAgree(client, server); err != nil && early > 0 {
+					t.Error(err)
 				}
 			})
 		}

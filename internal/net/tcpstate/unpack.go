@@ -46,6 +46,7 @@ func (w *Watch) Unpack(l *State) ([][]byte, error) {
 	for _, t := range l.sacked {
 		old.include(receiver(t))
 	}
+	s.restoreEchoes(old.segments)
 	// A restored socket's answer is also the acknowledgement and the window that the old one may have owed. The window
 	// probe that ends repair mode is neither, since its sequence number is too old, but it shows who may owe them.
 	s.drain(0)
