@@ -83,6 +83,9 @@ type rigGuest struct {
 	stopped     StopReason
 	rests       int
 	takeOver    func(payload string) bool // nil if it resends nothing
+	unreadSince time.Time
+	// deliver, if set, takes its packets in the place of state.
+	deliver func(from addr.ID, payload []byte)
 }
 
 func newRig(t testing.TB) *rig { return newRigAt(t, version.Latest) }
@@ -276,12 +279,18 @@ func (g *rigGuest) Resume(now time.Time, done Done) {
 
 func (g *rigGuest) Stop(_ time.Time, why StopReason) { g.running, g.stopped = false, why }
 
-func (g *rigGuest) Deliver(_ time.Time, _ addr.ID, _ uint32, payload []byte) {
+func (g *rigGuest) Deliver(_ time.Time, from addr.ID, _ uint32, payload []byte) {
 	if !g.running {
 		panic("a packet was delivered to a task that is not running")
 	}
+	if g.deliver != nil {
+		g.deliver(from, payload)
+		return
+	}
 	g.state = append(g.state, payload...)
 }
+
+func (g *rigGuest) UnreadSince() time.Time { return g.unreadSince }
 
 func (g *rigGuest) Freeze(_ context.Context, now time.Time, state StateWriter, done Done) {
 	g.running = false

@@ -186,7 +186,7 @@ func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {
 // receipts for later packets, or is too far behind its input to know, so it does no good to send those again.
 func (p *Port) Settled(now time.Time, to addr.ID) time.Time { return p.task.slot.Settled(now, to) }
 
-// Parked reports whether packets of the task wait for the routers to name the gateways.
+// Parked reports whether packets of the task wait for the routers to name the gateways, or for a busy lane.
 func (p *Port) Parked() bool { return p.task.slot.Parked() }
 
 // AskDNS puts a DNS query to the routers. It calls answer once at most, where Deliver would be called, and only while the

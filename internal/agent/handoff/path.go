@@ -65,7 +65,7 @@ type Slot interface {
 	Send(now time.Time, to addr.ID, payload []byte)
 	Congestion(now time.Time, to addr.ID) time.Duration
 	Settled(now time.Time, to addr.ID) time.Time
-	// Parked reports whether packets of the task wait for the routers to name the gateways.
+	// Parked reports whether packets of the task wait for the routers to name the gateways, or for a busy lane.
 	Parked() bool
 	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))
 	Timers() *timer.Heap

@@ -56,7 +56,7 @@
 // Three things delay an answer, and each has its own measure:
 //
 //   - This host's lag. A lane knows how far it is behind its input, and judges silence and copies by when packets reached
-//     the host (lag.go). One that is 16 ms behind delivers acknowledgements first, and queues TCP's data itself (intake.go).
+//     the host (lag.go). One that is 50 ms behind delivers acknowledgements first, and queues TCP's data itself (intake.go).
 //     It also queues the small segments that its tasks send (outlet.go). In both queues peers take turns, and a turn costs one send.
 //   - The other host's. Its late receipts show how far it has got, and no copy follows a packet that is still in its
 //     queue (latehosts.go). While it gives none at all, a lane's pairs take turns to probe it (silenthosts.go).

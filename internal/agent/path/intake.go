@@ -50,7 +50,7 @@ func (q *intake) wait(now time.Time) time.Duration {
 // enqueues reports whether a packet is one to wait in the intake, and if so has put it there.
 func (l *Lane) enqueues(now time.Time, p *peer, m *wire.Data) bool {
 	t, q := p.slot, &l.intake
-	if len(q.packets) == 0 && m.Waited < starvedAbove {
+	if len(q.packets) == 0 && m.Waited < QueueAfter {
 		return false
 	}
 	isData := m.Flags&(wire.FlagBare|wire.FlagProbe) == 0 && wire.IsIP(m.Payload) && wire.NeedsAck(m.Payload)

@@ -19,8 +19,6 @@ import (
 const (
 	// maxOutlet bounds the bytes in all of a lane's outlets. Beyond it, a task's new packet pushes its oldest out.
 	maxOutlet = 16 << 20
-	// OutletAfter is how long a task's device may go without being emptied before its segments begin to wait.
-	OutletAfter = minWait
 	// With fewer segments than this in a lane's outlets, a longer wait would save too little to be worth the delay.
 	fewWaiting = 8
 	// A turn takes at most turnPackets of one peer's, and as many receipts. A Tick gives turnsPerTick, and then looks at the input.
@@ -90,7 +88,7 @@ func (t *slot) pressed(now time.Time) bool {
 		return true
 	}
 	lasted, known := t.unreadFor(now)
-	return known && t.state == running && (lasted >= OutletAfter || t.lane.lag(now) > starvedAbove)
+	return known && t.state == running && (lasted >= QueueAfter || t.lane.lag(now) >= QueueAfter)
 }
 
 // queuesInOutlet reports whether a payload is one to wait in the outlet, and if so has put it there. If not, it has made

@@ -32,7 +32,7 @@ func (p *parked) add(payload []byte) {
 	p.payloads, p.size, p.to[wire.Outsider(payload)] = append(p.payloads, payload), p.size+len(payload)+parkCost, true
 }
 
-func (t *slot) Parked() bool { return t.parked != nil }
+func (t *slot) Parked() bool { return t.parked != nil || t.outlet != nil }
 
 // sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
 // It returns the gateway's task, or zero if the payload has not left yet.

@@ -39,6 +39,9 @@ const (
 	starvedAbove = 2 * minWait
 	// A packet with no receipt after overdueAfter is late. That is half of the shortest timeout of TCP and of streams.
 	overdueAfter = maxWait / 2
+	// QueueAfter is how far a lane may fall behind a socket or a device before TCP waits in its intake or an outlet.
+	// Those copy each packet, so they begin only when TCP's timeouts come near, and not in a busy service's usual bursts.
+	QueueAfter = overdueAfter / 2
 	// tcpBackoff is the longest that the kernel's TCP waits before it sends a segment again.
 	tcpBackoff = 2 * time.Minute
 	// A segment that is sent again after renumberAfter gets a new number, since a window is sure to keep only recovery.

@@ -33,7 +33,7 @@ func (u *unread) note(now time.Time, more bool) {
 
 // pressed reports whether that has lasted so long that the path keeps small TCP segments in an outlet.
 func (u *unread) pressed(now time.Time) bool {
-	return !u.since.IsZero() && now.Sub(u.since) >= path.OutletAfter
+	return !u.since.IsZero() && now.Sub(u.since) >= path.QueueAfter
 }
 
 // sendBacklog is the turn that follows such a gap. It looks at all that waits before it sends any.
