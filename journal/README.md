@@ -44,6 +44,7 @@ mention were all models.
 | [notices](notices.md) | Writing names to all routers, and reading them from one |
 | [relayed-orders](relayed-orders.md) | Reaching a host that the leader cannot |
 | [room-and-cold-moves](room-and-cold-moves.md) | Reserving memory and disk, dry runs, cold moves and deadlines |
+| [room](room.md) | What a mover takes for each thread, process and file, and why it dies first |
 | [assumptions](assumptions.md) | Two faults that no design can bear |
 | [store-state](store-state.md) | What the store replicates |
 | [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |

@@ -12,6 +12,7 @@ And a read through a mapping allocates a page in each hole, which the next scan 
 The first plan was to give up on the object until the next round, but a runtime that keeps remapping its heap would then have been sent zeros in every round.
 A System V segment may end within a page, all of which its program may use, and `pread` stops at the file's size. That one page is still mapped, for a moment, and only if it holds data.
 
-**What it costs.** The freeze copies shared memory once more before it hashes it.
+**What it costs.** The freeze no longer finds the memory mapped already. With 1 GiB of it on four shared cores, the median of eight freezes rose from between 59 and 90 ms to about 140.
+With `pread` in the freeze too it was 150 to 180 ms. A frozen task can free nothing, so the last scan maps the object for as long as it takes. One core reads a GiB in 80 ms if it is mapped already, 160 through a new mapping, and 300 by `pread`.
 
 **Tests.** `TestSharedMemoryIsNeitherKeptNorFilled`, and both scripts. The row `segments` of `TestEachKindOfTreeIsCarried` covers the last page.

@@ -80,6 +80,7 @@ func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Re
 	report.OtherDisk += survey.OtherDisk
 	report.Paths = append(report.Paths, survey.Paths...)
 	report.Memory += survey.Memory
+	fileCost.addTo(report, survey.Names)
 	for _, o := range survey.Obstacles {
 		report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}

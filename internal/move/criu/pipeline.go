@@ -18,6 +18,7 @@ import (
 	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/net/netrules"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -176,6 +177,7 @@ func (p *Pipeline) readyEngine(ctx context.Context, t mover.Task) error {
 	p.departures, notStandby = p.planStandbys(p.trees)
 	p.engine = engineFor(notStandby)
 	for _, d := range p.departures {
+		d.options.StreamsContents = version.Number(t.Version) >= version.V8
 		if err := d.workload.begin(); err != nil {
 			return err
 		}

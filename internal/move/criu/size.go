@@ -35,6 +35,7 @@ var (
 	processCost    = cost{kernel: 16 << 10, source: 1 << 20, target: 768 << 10}
 	mappingCost    = cost{kernel: 256, source: 3 << 10, target: 1536}
 	descriptorCost = cost{kernel: 3 << 10, source: 12 << 10, target: 6 << 10}
+	fileCost       = cost{source: 8 << 10, target: 4 << 10}
 )
 
 func (c cost) addTo(report *mover.Report, count int) {

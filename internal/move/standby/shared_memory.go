@@ -177,7 +177,7 @@ func (tree *SourceTree) scanObject(views *objectViews) (c objectChanges, err err
 		}
 		tree.shared[o] = pages
 	}
-	changes, err := tree.shared[o].Scan(views.open)
+	changes, err := tree.shared[o].Scan(views.open, tree.frozen)
 	if errors.Is(err, precopy.ErrUnmapped) {
 		if tree.frozen {
 			return c, refuse("some of it cannot be opened")

@@ -53,7 +53,7 @@ func TestSharedMemoryIsNeitherKeptNorFilled(t *testing.T) {
 		defer func() { <-inTurn }()
 		opened = append(opened, must(os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))))
 		return opened[len(opened)-1], nil
-	}))
+	}, false))
 	must(0, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, huge))
 	got := bytes.Repeat([]byte{2}, huge)
 	if !pages.Read(changes.Send, got) || !bytes.Equal(got, make([]byte, huge)) {
