@@ -20,19 +20,20 @@ import (
 // retimedVerb is followed by runc's path, and by the arguments of an exec.
 const retimedVerb = "retimed"
 
+const ownOffsets = "/proc/self/timens_offsets"
+
 // takeClocks starts the wrapper anew with a container's clocks. It returns if that is not needed.
 func (c call) takeClocks(r *Record) error {
-	const own = "/proc/self/timens_offsets"
 	theirs, err := r.clockOffsets()
 	if hasEnded(err) || err == nil && len(theirs) == 0 { // runc says that it has ended
 		return nil
 	}
-	ours, unread := os.ReadFile(own)
+	ours, unread := os.ReadFile(ownOffsets)
 	if err := cmp.Or(err, unread); err != nil || bytes.Equal(ours, theirs) {
 		return err
 	} else if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {
 		return os.NewSyscallError("unshare", err)
-	} else if err := os.WriteFile(own, theirs, 0); err != nil {
+	} else if err := os.WriteFile(ownOffsets, theirs, 0); err != nil {
 		return err
 	}
 	return unix.Exec("/proc/self/exe", append([]string{Name, retimedVerb, r.Runtime.Path}, c.args...), os.Environ())

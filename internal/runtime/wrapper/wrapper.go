@@ -7,7 +7,6 @@
 package wrapper
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -185,12 +184,21 @@ func (c call) create(r, known *Record) (err error) {
 	if err != nil {
 		return err
 	}
+	var siblings []*Record
+	if r.Engine != "" && !r.Arrived { // One that arrives is given all this by its move.
+		if siblings, err = siblingsOf(config); err != nil {
+			return err
+		}
+	}
+	if err := rejoinSharedMemory(config, r.Bundle, siblings); err != nil {
+		return err
+	}
 	if err := errors.Join(bypassStandIn(config, r.Bundle), r.save(config)); err != nil {
 		return err
 	} else if r.Arrived {
 		return r.startStandIn(config, c.flags["console-socket"])
 	}
-	return c.become(r)
+	return c.createAmong(siblings, r, config)
 }
 
 // EngineOf tells whose a bundle is. containerd's is RUNTIME/NAMESPACE/ID in its state.
@@ -249,13 +257,9 @@ func bypassStandIn(config *specs.Spec, bundle string) error {
 	} else if all[at].Waiting() {
 		return errWaiting
 	}
-	path, wrong := filepath.Join(bundle, runc.ConfigName), joined.Path
+	wrong := joined.Path
 	joined.Path = fmt.Sprintf("/proc/%d/ns/pid", all[at].Root())
-	text, err := os.ReadFile(path) // as text, since it may have fields that are newer than we are
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, bytes.ReplaceAll(text, []byte(wrong), []byte(joined.Path)), 0o600)
+	return replaceInConfig(bundle, wrong, joined.Path)
 }
 
 func (c call) answerForStandIn(r *Record) error {

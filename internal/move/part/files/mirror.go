@@ -98,7 +98,7 @@ func (p *pass) mirror(names []*name) error {
 		}
 	}
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(stale))) {
-		if old := stale[path]; old.mode != 0 && !old.channel.silent {
+		if old := stale[path]; old.mode != 0 && !old.channel.silent && !old.isRefilledBy(now[path]) {
 			p.put(old.channel, message{op: opRemove, flags: flagIf(old.optional, flagOptional), path: old.rel})
 		}
 		delete(p.names, path)
@@ -126,6 +126,12 @@ func (p *pass) mirror(names []*name) error {
 		p.put(n.channel, message{op: opRemove, path: n.rel})
 	}
 	return nil
+}
+
+// isRefilledBy reports whether a private tree that is one file has been replaced by another, as a log is at its greatest size.
+// The target's runtime has its own file open, so that stays, and is given the new contents as in the first round.
+func (n *name) isRefilledBy(now *name) bool {
+	return n.rel == "" && n.channel.flags.has(flagPrivate) && n.isRegular() && now != nil && now.isRegular()
 }
 
 // sameLink reports whether a symbolic link or a device is what it was. A new one often gets the old one's inode.

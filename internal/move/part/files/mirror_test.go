@@ -114,6 +114,23 @@ func TestRandomChangesAreMirroredThereAndBack(t *testing.T) {
 	})
 }
 
+func TestALogThatIsReplacedArrivesInTheFileThatTheTargetHasOpen(t *testing.T) {
+	a, b := pair(t, Tree{Kind: Own})
+	must(t, os.WriteFile(a.dir, []byte("the first log, which is long"), 0o600), os.WriteFile(b.dir, nil, 0o600))
+	opened, err := os.Open(b.dir)
+	must(t, err)
+	defer opened.Close()
+	m := begin(a, b)
+	must(t, m.step(false))
+	for _, log := range []string{"second", "last"} {
+		must(t, os.WriteFile(a.dir+".tmp", []byte(log), 0o600), os.Rename(a.dir+".tmp", a.dir), m.step(log == "last"))
+		if got, err := os.ReadFile(fdPath(int(opened.Fd()))); string(got) != log {
+			t.Errorf("the target has %q, want %q: %v", got, log, err)
+		}
+	}
+	m.commit(t)
+}
+
 func TestChangesDuringARoundAreCaughtUp(t *testing.T) {
 	watchSyncs(t)
 	for seed := range uint64(20) {

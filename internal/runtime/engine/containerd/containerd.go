@@ -346,7 +346,10 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 		} else if n.Awaited() && !record.Waiting() { // it would run afresh
 			return fmt.Errorf("container %s got no stand-in", c.ID())
 		}
-		return task.Start(ctx)
+		if err := task.Start(ctx); err != nil || labels[inputEndedLabel] == "" {
+			return err
+		}
+		return task.CloseIO(ctx, client.WithStdinCloser)
 	})
 }
 

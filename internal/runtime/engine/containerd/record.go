@@ -63,7 +63,7 @@ func (Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 	all := make([]record, len(n.Containers))
 	return all, connect(n, func(c *client.Client) (err error) {
 		for i, noted := range n.Containers {
-			if all[i], err = export(ctx, c, noted.ID, n.Token); err != nil {
+			if all[i], err = export(ctx, c, noted.Ref, n.Token); err != nil {
 				return err
 			}
 		}
@@ -71,7 +71,8 @@ func (Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 	})
 }
 
-func export(ctx context.Context, c *client.Client, id, token string) (r record, err error) {
+func export(ctx context.Context, c *client.Client, ref transit.Ref, token string) (r record, err error) {
+	id := ref.ID
 	task, err := c.TaskService().Get(ctx, &tasks.GetRequest{ContainerID: id})
 	if err != nil {
 		return r, err
@@ -81,7 +82,14 @@ func export(ctx context.Context, c *client.Client, id, token string) (r record, 
 		return r, err
 	}
 	labels := map[string]string{transit.Label: token, inputLabel: process.GetStdin(), outputLabel: process.GetStdout()}
-	info, err := c.ContainerService().Update(ctx, containers.Container{ID: id, Labels: labels}, "labels."+transit.Label, "labels."+inputLabel, "labels."+outputLabel)
+	if labels[inputEndedLabel], err = describeInput(ref); err != nil {
+		return r, fmt.Errorf("see whether the input of container %s has ended: %w", id, err)
+	}
+	var paths []string
+	for name := range labels {
+		paths = append(paths, "labels."+name)
+	}
+	info, err := c.ContainerService().Update(ctx, containers.Container{ID: id, Labels: labels}, paths...)
 	if err != nil {
 		return r, err
 	}

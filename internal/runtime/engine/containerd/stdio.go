@@ -19,10 +19,14 @@ import (
 
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
 )
 
 // These labels say where a container's input and output go, which containerd keeps only for a task.
 const inputLabel, outputLabel = "perch.example/input", "perch.example/output"
+
+// inputEndedLabel is set if the input had ended as the container's latest move began.
+const inputEndedLabel = "perch.example/input-ended"
 
 // inputsDir has a named pipe until a container's shim has opened it.
 const inputsDir = "/run/perch-runc/inputs"
@@ -92,6 +96,19 @@ func (e Engine) newStdio(ctx context.Context, n *transit.Note, c client.Containe
 	}
 	s.Stdin = filepath.Join(inputsDir, rand.Text())
 	return s, makePipe(s.Stdin)
+}
+
+// describeInput returns the value of a running container's inputEndedLabel. containerd removes a label that is empty.
+func describeInput(ref transit.Ref) (string, error) {
+	record, err := wrapper.Find(ref)
+	if err != nil {
+		return "", err
+	}
+	ended, err := record.InputHasEnded()
+	if !ended {
+		return "", err
+	}
+	return "true", nil
 }
 
 // makePipe makes a named pipe, and the directories above it.

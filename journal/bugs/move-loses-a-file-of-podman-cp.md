@@ -1,0 +1,31 @@
+# `podman cp` wrote to a container that had already been copied
+
+**Found by** an independent test of the connectors.
+
+**How it showed.** `podman cp` exited 0 in the freeze. The file was not on the target, and the source's layer was removed. The script is `move-loses-a-file-of-podman-cp`.
+
+**Cause.** That command calls no runc. It enters a running container's mount namespace, or mounts the layer of one that has ended. Nothing guarded either after the last round of files.
+
+**Options.** These were judged from Podman's source, of 4.3.1 and 5.8, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Make the container's mounts read-only for the freeze | The kernel refuses that while a file is open for writing. |
+| Hold Podman's lock until the container is removed | It takes one more `podman` before each freeze. `podman rm` needs that lock too, and a waiting copy would get it first. |
+| Cover the namespace's root with an empty mount | Both engines read the table of mounts in the freeze, and a mover that died would leave the cover. |
+| **A lease, and then a seal** | Chosen. |
+
+**Fix** (`podman/copies.go`). Podman opens the mount namespace, reads the bundle's `config.json`, and only then enters. So the agent takes a write lease on that file before the freeze, which stops new copies, and waits until no `podman` has the namespace open. A lease ends with its holder.
+
+If the move commits, the agent seals the old copy before it is killed. Podman's mount of the layer becomes read-only, a file takes the place of the overlay's work directory so that no later mount succeeds, and each volume is covered by a read-only mount of itself. The waiting copy then fails. If the move aborts, it goes on.
+
+**What is left.** A copy can still be lost in these cases:
+
+- It comes between a cold move's last round and its commit.
+- The container shares its pod's PID namespace, for which Podman does not read the configuration.
+- The storage driver is not overlay, and the copy comes after the old copy's end.
+- The agent restarts in the freeze, or the freeze outlasts the kernel's `lease-break-time` of 45 s, and the move still commits.
+
+**Cost.** One walk of `/proc` before the freeze. `podman inspect` and `podman exec` of that container wait for the freeze too. A copy that is under way for over 30 s aborts the move.
+
+**Tests.** `TestACommandInTheFreezeFailsIfTheContainerLeaves`, `TestACommandInTheFreezeTakesEffectIfTheContainerStays`, and the script.
