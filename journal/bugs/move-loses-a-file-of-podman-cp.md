@@ -19,13 +19,16 @@
 
 If the move commits, the agent seals the old copy before it is killed. Podman's mount of the layer becomes read-only, a file takes the place of the overlay's work directory so that no later mount succeeds, and each volume is covered by a read-only mount of itself. The waiting copy then fails. If the move aborts, it goes on.
 
+A cold move has stopped its container before the last round. So after that round the agent makes the layer and volumes read-only, and aborts if any file there has changed since the stop. An abort makes them writable again.
+
+**Wrong guess.** I took a cold move for safe, since I thought that Podman's cleanup held the container's lock meanwhile. The move's own exec session makes that cleanup give up.
+
 **What is left.** A copy can still be lost in these cases:
 
-- It comes between a cold move's last round and its commit.
 - The container shares its pod's PID namespace, for which Podman does not read the configuration.
 - The storage driver is not overlay, and the copy comes after the old copy's end.
 - The agent restarts in the freeze, or the freeze outlasts the kernel's `lease-break-time` of 45 s, and the move still commits.
 
-**Cost.** One walk of `/proc` before the freeze. `podman inspect` and `podman exec` of that container wait for the freeze too. A copy that is under way for over 30 s aborts the move.
+**Cost.** One walk of `/proc` before the freeze, and one more of the layer and volumes in a cold move. `podman inspect` and `podman exec` of that container wait for the freeze too. A copy that is under way for over 30 s aborts the move.
 
-**Tests.** `TestACommandInTheFreezeFailsIfTheContainerLeaves`, `TestACommandInTheFreezeTakesEffectIfTheContainerStays`, and the script.
+**Tests.** `TestACommandInTheFreezeFailsIfTheContainerLeaves`, `TestACommandInTheFreezeTakesEffectIfTheContainerStays`, `TestACopyInAColdMoveFailsOrIsKept`, and the script.

@@ -11,6 +11,7 @@ The scripts are `move-loses-a-containers-sigkill`, `move-undoes-an-update-of-lim
 
 - A stop signal or an update during the copy leaves a mark, which aborts the move. The runtime's SIGKILL would otherwise come when the container had left.
 - A stop signal in the freeze aborts the move too, through the watch for [late signals](late-signals.md).
+- A stop or a SIGKILL during a cold move's own stop aborts that move, and the container is not started again.
 - The freeze waits up to 2 s for an exec that runs already.
 - On the target, only a stop ends the stand-in. Other signals fail.
 
@@ -22,10 +23,9 @@ The scripts are `move-loses-a-containers-sigkill`, `move-undoes-an-update-of-lim
 **What is left.**
 
 - A container of runc alone has no note, and so no gate. Its signals abort the move as before.
-- A cold move closes no gate at the source, so a SIGKILL during its stop does not keep the container from starting on the target.
 - A `podman stop` whose timeout is above 15 s, and that begins after the release, can outlast the old copy and exit 0.
 - A health check fails if the freeze is longer than its timeout.
 
 **Cost.** A few small files and one lock for each container, before the freeze. A move aborts if its container is sent its stop signal, even if that only ignores it. A long exec delays the refusal by 2 s.
 
-**Tests.** `TestACommandInTheFreezeFailsIfTheContainerLeaves`, `TestACommandInTheFreezeTakesEffectIfTheContainerStays`, `TestAStopInTheFreezeAbortsTheMove`, `TestCommandsDuringTheCopy`, and the scripts.
+**Tests.** `TestACommandInTheFreezeFailsIfTheContainerLeaves`, `TestACommandInTheFreezeTakesEffectIfTheContainerStays`, `TestAStopInTheFreezeAbortsTheMove`, `TestCommandsDuringTheCopy`, `TestAContainerThatIsKilledAsAColdMoveStopsItStaysStopped`, and the scripts.

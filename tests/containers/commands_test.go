@@ -141,6 +141,54 @@ func TestCommandsDuringTheCopy(t *testing.T) {
 	s.b.restartsWell()
 }
 
+func TestACopyInAColdMoveFailsOrIsKept(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	s.cold = true
+	id := s.a.podmanRun()
+	s.dial(id, 7)
+	from := s.a
+	for _, path := range []string{"/tmp/late", "/data/late"} {
+		received, release := s.other(from).holdAt("target: received")
+		moved := s.beginMove(id, s.other(from))
+		received()
+		_, uncopied := from.try("podman", "cp", "/etc/containers/policy.json", "web:"+path)
+		release()
+		if moved() == nil {
+			from = s.other(from)
+		}
+		if uncopied == nil {
+			s.equal("the file that was copied", s.dial(id, 7).ask("$(ls "+path+")"), path)
+		}
+		s.other(from).awaitEmpty()
+		from.awaitSettled()
+	}
+
+	received, release := s.other(from).holdAt("target: received")
+	moved := s.beginMove(id, s.other(from))
+	received()
+	from.prints("_data ro,", "cat", "/proc/self/mountinfo")
+	s.cancelMove(id)
+	release()
+	s.aborted(moved())
+	s.equal("what it writes after an abort", s.dial(id, 7).do("echo a >/tmp/a; echo b >/data/b", "$(cat /tmp/a /data/b)"), "a b")
+	from.restartsWell()
+}
+
+func TestAContainerThatIsKilledAsAColdMoveStopsItStaysStopped(t *testing.T) {
+	s := newPodmanSite(t)
+	s.cold = true
+	id := s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "1000")
+	s.dial(id, 7).do(": >/tmp/linger", "")
+	moved := s.beginMove(id, s.b)
+	s.a.prints("signalled", "podman", "exec", "web", "ls", "/tmp")
+	_, _ = s.a.try("podman", "kill", "web") // It may give up waiting for the cleanup, which the move holds back.
+	s.refused(moved(), "told to stop")
+	s.a.awaitSettled()
+	s.b.awaitEmpty()
+	s.equal("the containers that run", s.a.run("podman", "ps", "--quiet"), "")
+	s.a.restartsWell()
+}
+
 func TestAMoveWaitsForConmonToLog(t *testing.T) {
 	s := newPodmanSite(t)
 	id := s.a.podmanRun()

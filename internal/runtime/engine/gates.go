@@ -64,6 +64,17 @@ func (m *Mover) quiesce(ctx context.Context, t mover.Task, n *transit.Note) erro
 	return nil
 }
 
+// spareToldToStop follows a cold move's stop. It fails if a container's owner has stopped it too, and keeps the abort from
+// starting that one again.
+func spareToldToStop(n *transit.Note) error {
+	return eachRecord(n, func(r *wrapper.Record) error {
+		if r.IsToldToStop() {
+			n.Container(r.ID).Spared = true
+		}
+		return r.CheckNoRequest()
+	})
+}
+
 // A commandHold keeps a runtime's commands from the source's containers, from the end of the copy to the move's outcome. A
 // small task's copy can end long before its target is ready. So a hold lapses if no freeze follows, or health checks would fail.
 type commandHold struct {

@@ -19,6 +19,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/engine/containerd"
+	"perch.example/perch/internal/runtime/engine/podman"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
@@ -221,14 +222,27 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
 	if t.Cold {
-		if err := m.stop(ctx, t); err != nil {
-			return err
-		}
+		return m.checkpointCold(ctx, t, state)
 	}
 	if err := m.confirmHold(ctx, t); err != nil {
 		return err
 	}
 	return m.Inner.Checkpoint(ctx, t, state)
+}
+
+func (m *Mover) checkpointCold(ctx context.Context, t mover.Task, state io.Writer) error {
+	if err := m.stop(ctx, t); err != nil {
+		return err
+	}
+	stopped := time.Now()
+	if err := m.Inner.Checkpoint(ctx, t, state); err != nil {
+		return err
+	}
+	n, err := m.notes.Get(t.Token)
+	if n == nil || n.Engine() != transit.Podman {
+		return err
+	}
+	return patiently(ctx, enginePatience, func(context.Context) error { return podman.SealStopped(n, stopped) })
 }
 
 func (m *Mover) stop(ctx context.Context, t mover.Task) error {
@@ -247,6 +261,9 @@ func (m *Mover) stop(ctx context.Context, t mover.Task) error {
 		}
 		spareAll(n, true)
 		if err := m.engine(n.Engine(), turn).Stop(ctx, n); err != nil {
+			return errors.Join(err, spareToldToStop(n), m.notes.Save(n))
+		}
+		if err := spareToldToStop(n); err != nil {
 			return errors.Join(err, m.notes.Save(n))
 		}
 		return nil
@@ -417,6 +434,11 @@ func (m *Mover) removeSoon(ctx context.Context, n *transit.Note) {
 
 // endMove notes a move's outcome. That lets go any client that waits to delete a container which the move has stopped.
 func (m *Mover) endMove(ctx context.Context, n *transit.Note, next transit.Stage) error {
+	if n.Stage == transit.Leaving && n.Cold && n.Engine() == transit.Podman && next != transit.Gone {
+		if err := podman.Unseal(n); err != nil {
+			m.Logger.Error("cannot make stopped containers' files writable again", "task", n.Task, "err", err)
+		}
+	}
 	held := n.Stage == transit.Leaving && n.Engine() == transit.Containerd
 	if n.Stage = next; held && next != transit.Gone {
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)

@@ -44,11 +44,15 @@ func (c call) asksForStop(r *Record) bool {
 
 // markRequest follows the gate. kubelet's requests need no mark, since it makes them of the pod's twin too.
 func (c call) markRequest(r *Record) error {
-	name := updatedName
-	if c.asksForStop(r) {
+	var name string
+	switch {
+	case r.Pod != nil || !r.lives(): // Runtimes also send SIGKILL as they clear up after an exit.
+		return nil
+	case c.asksForStop(r):
 		name = stopAskedName
-	}
-	if r.Pod != nil || name == updatedName && c.verb != "update" {
+	case c.verb == "update":
+		name = updatedName
+	default:
 		return nil
 	}
 	unmarked := os.WriteFile(r.path(name), nil, 0o600)

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
@@ -26,7 +23,7 @@ import (
 //
 // For a container that runs, Podman opens the mount namespace, reads the bundle's configuration, and then enters. So a
 // lease on the configuration stops new copies, and the open namespace shows those that are under way. For a container that
-// has ended, Podman writes to the layer and the volumes directly, so those are sealed before the old copy is killed.
+// has ended, Podman writes to the layer and the volumes directly, which seal.go prevents.
 
 // copiesPoll is how often HoldCopies looks for the end of a copy.
 const copiesPoll = 20 * time.Millisecond
@@ -99,80 +96,4 @@ func checkNoCopy(namespaces []string) error {
 		}
 	}
 	return err
-}
-
-// Seal keeps Podman from writing to the layers and volumes of containers that have left, until Remove.
-func Seal(n *transit.Note) error {
-	mounts, failed := mountinfo.GetMounts(nil)
-	for _, c := range n.Containers {
-		if c.Layer {
-			failed = errors.Join(failed, sealLayer(c.Ref, mounts))
-		}
-	}
-	for _, v := range n.Volumes {
-		failed = errors.Join(failed, sealVolume(dataOf(v), mounts))
-	}
-	return failed
-}
-
-// sealLayer makes Podman's mount of an overlay read-only, and a later mount of it fail.
-func sealLayer(ref transit.Ref, mounts []*mountinfo.Info) error {
-	record, err := wrapper.Find(ref)
-	if err != nil {
-		return err
-	}
-	config, err := record.Config()
-	if err != nil {
-		return err
-	}
-	root := resolve(config.Root.Path)
-	if !slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == root && m.FSType == "overlay" }) {
-		return nil
-	}
-	work := filepath.Join(root, "../work")
-	if err := os.Rename(work, work+".left"); err != nil { // which Podman removes with the layer
-		return err
-	}
-	return errors.Join(os.WriteFile(work, nil, 0o600), makeReadOnly(unix.AT_FDCWD, root))
-}
-
-func makeReadOnly(dir int, path string) error {
-	return os.NewSyscallError("mount_setattr", unix.MountSetattr(dir, path, unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
-}
-
-// dataOf returns the directory that a volume's containers see.
-func dataOf(v transit.Volume) string { return resolve(filepath.Join(v.Dir, "_data")) }
-
-// sealVolume covers a directory with a read-only mount of itself, unless Podman has a tmpfs there that it will unmount.
-func sealVolume(dir string, mounts []*mountinfo.Info) error {
-	if slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == dir }) {
-		return makeReadOnly(unix.AT_FDCWD, dir)
-	}
-	tree, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
-	if err != nil {
-		return &fs.PathError{Op: "open_tree", Path: dir, Err: err}
-	}
-	defer func() { _ = unix.Close(tree) }()
-	if err := makeReadOnly(tree, ""); err != nil {
-		return err
-	}
-	return os.NewSyscallError("move_mount", unix.MoveMount(tree, "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH))
-}
-
-// unsealVolumes removes the mounts of sealVolume, and no others.
-func unsealVolumes(n *transit.Note) error {
-	if len(n.Volumes) == 0 {
-		return nil
-	}
-	mounts, failed := mountinfo.GetMounts(nil)
-	for _, v := range n.Volumes {
-		dir := dataOf(v)
-		isSeal := func(m *mountinfo.Info) bool {
-			return m.Mountpoint == dir && strings.HasPrefix(m.Options, "ro,") && strings.HasSuffix(m.Root, "/"+v.Name+"/_data")
-		}
-		if slices.ContainsFunc(mounts, isSeal) {
-			failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(dir, unix.MNT_DETACH)))
-		}
-	}
-	return failed
 }

@@ -358,7 +358,7 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 			return err
 		}
 	}
-	if err := unsealVolumes(n); err != nil {
+	if err := Unseal(n); err != nil {
 		return err
 	}
 	return e.removeVolumes(ctx, n)
