@@ -14,7 +14,10 @@ So was one whose gentle drain was told to hurry, by lifting its cap and setting 
 | Count only periods in which the sender waited for the link | A target that is creating files makes it wait too, and that is again a cost for each name. |
 | Never go cold on an estimate while most of the time is left | On a link that really is slow, the files may need most of the time. |
 
-**What remains.** Small files that take over a tenth of the time, and come first, can still mislead it.
+That was not enough. With 80,000 files and a deadline of 2 minutes the names outlasted the tenth: `small-files-make-a-spot-notice-restart-a-container`.
+So a speed by which the files would need over twice the time that is left does not count either. If it is right, going cold would save nothing.
+
+**What remains.** A misleading speed that puts the files between once and twice the time that is left, for a tenth of that time, still sends the host's tasks cold.
 
 **Test.** `TestASlowStartRestartsNoTask` fails without the fix.
 

@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -21,6 +22,10 @@ const (
 	assessmentLife = 5 * time.Second
 	// Under a deadline, a check that has failed is repeated after recheckAfter.
 	recheckAfter = time.Second
+	// A task goes cold for an obstacle only if a check found that within pinnedLife, or a move failed within unmovableLife,
+	// which outlasts the pause after a failure. After maxDoubts it goes anyway, or a long queue could make each finding stale.
+	pinnedLife, unmovableLife = 2 * time.Second, 10 * time.Second
+	maxDoubts                 = 3
 
 	// Under a deadline, a cold move is allowed the task's stop timeout, the time for its host's files at coldRate bytes
 	// a second or its link's lower speed, and coldSlack to start the task and call the host safe.
@@ -31,11 +36,18 @@ const (
 // survey holds what a drain's sources have said of their tasks.
 type survey struct {
 	assessed      map[addr.ID]*assessed
+	obstacles     map[addr.ID]obstacleDoubt
 	unanswered    int
 	surveyEnds    time.Time
 	inOrder       bool   // the plan gives some task an order, or some task is large
 	allowedCold   bool   // as of the last replan
 	measuredUnder uint64 // the drain's bandwidth, likewise
+}
+
+// An obstacleDoubt says how far the leader trusts that a task still cannot move live.
+type obstacleDoubt struct {
+	metAt time.Time // when its last move aborted; zero if that was under another leader, or other settings
+	times int       // that it has been checked or tried again
 }
 
 type assessed struct {
@@ -114,6 +126,9 @@ func (r *drainer) goesCold(t state.DrainTask, a *assessed) bool {
 func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host, beside state.HostID) *state.Evict {
 	a := r.known(t.Task)
 	op := &state.Evict{Drain: r.drain.Key(), Task: t.Task, Cold: r.goesCold(t, a)}
+	if op.Cold && !r.confirmCold(now, t, a, op) {
+		return nil
+	}
 	t = t.For(op.Cold)
 	if on.HeldGroup(t.Task) != "" || t.NoTarget {
 		// The log need not hear of a task that another drain holds, or again of one that has no target.
@@ -141,13 +156,35 @@ func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host, bes
 	return op
 }
 
+// confirmCold keeps a task from losing its memory to an obstacle that has passed while it waited for its turn. It reports
+// false if the source must first be asked again, and it may turn op into another live try.
+func (r *drainer) confirmCold(now time.Time, t state.DrainTask, a *assessed, op *state.Evict) bool {
+	doubt := r.obstacles[t.Task]
+	switch {
+	case a.hurried || t.Cold || doubt.times >= maxDoubts:
+		return true
+	case a.Pinned() && now.Sub(a.at) >= pinnedLife:
+		r.obstacles[t.Task], r.aborted[t.Task] = obstacleDoubt{doubt.metAt, doubt.times + 1}, true // it has had its turn
+		r.reassess(t.Task)
+		return false
+	case !a.Pinned() && t.Unmovable && now.Sub(doubt.metAt) >= unmovableLife && r.m.Version() >= version.V8:
+		r.obstacles[t.Task] = obstacleDoubt{doubt.metAt, doubt.times + 1}
+		op.Cold, op.Again = false, true
+	}
+	return true
+}
+
 // timeLeft is for a drain that has a deadline.
 func (r *drainer) timeLeft(now time.Time) time.Duration {
 	return r.drain.Deadline - r.m.Since(r.drain.Begun) - now.Sub(r.stamped)
 }
 
 func (r *drainer) outOfTime(now time.Time, s *source, a *assessed) bool {
-	if r.drain.Deadline == 0 || !MustGoCold(&a.Assessment, s.copyTime, r.timeLeft(now)) {
+	left, copyTime := r.timeLeft(now), s.copyTime
+	if copyTime/2 > left && !a.hurried { // Either the speed misleads, or going cold now would save nothing.
+		copyTime = s.leastCopyTime
+	}
+	if r.drain.Deadline == 0 || !MustGoCold(&a.Assessment, copyTime, left) {
 		return false
 	}
 	// A cold move sends the files again, so on a slow link live moves that are far enough along do better.
@@ -175,6 +212,7 @@ func (r *drainer) timeCopies(now time.Time, s *source, tasks []addr.ID) {
 		files, live = files+float64(r.known(task).Size.Disk), live+float64(r.copyOf(room, task).Left)
 	}
 	rate := CopyRate(r.bandwidth(now, s.host))
+	s.leastCopyTime = CopyTime(files, rate)
 	if measured, ok := room.speed.rate(r.timeLeft(now)); ok {
 		rate = min(rate, measured)
 	}

@@ -164,8 +164,9 @@ func TestASlowStartRestartsNoTask(t *testing.T) {
 		slow   time.Duration
 		update state.UpdateDrain
 	}{
-		"small files come first": {state.StartDrain{Deadline: 5 * time.Minute}, 20 * time.Second, state.UpdateDrain{}},
-		"a cap is lifted":        {state.StartDrain{Bandwidth: 4e6}, time.Minute, state.UpdateDrain{Bandwidth: new(uint64(0)), Deadline: new(2 * time.Minute)}},
+		"small files come first":     {state.StartDrain{Deadline: 5 * time.Minute}, 20 * time.Second, state.UpdateDrain{}},
+		"they take half of the time": {state.StartDrain{Deadline: 2 * time.Minute}, time.Minute, state.UpdateDrain{}},
+		"a cap is lifted":            {state.StartDrain{Bandwidth: 4e6}, time.Minute, state.UpdateDrain{Bandwidth: new(uint64(0)), Deadline: new(2 * time.Minute)}},
 	} {
 		r := newRig(t, 2, 1)
 		r.freeze = time.Hour

@@ -178,3 +178,42 @@ func TestAnObstacleThatHasPassedRestartsNoTask(t *testing.T) {
 		t.Error("the task went cold, with no further live try")
 	}
 }
+
+func TestATaskWhoseTurnComesLateIsCheckedAgainBeforeItGoesCold(t *testing.T) {
+	for name, lasting := range map[string]bool{"the obstacle has passed": false, "it lasts": true} {
+		r := newRig(t, 2, 1)
+		late, passesAt := r.create(2, "h0")+1, r.now.Add(3*time.Second)
+		r.allowCold()
+		r.assess = func(task addr.ID) (wire.Assessment, bool) {
+			a := wire.Assessment{Cold: wire.ColdIfAsked}
+			if task == late && (lasting || r.now.Before(passesAt)) {
+				a.Obstacle = "a worker is stopped"
+			}
+			return a, true
+		}
+		d := r.drain(state.StartDrain{AllowCold: true, Over: 40 * time.Second, Plan: state.Plan{Steps: []state.Step{{Task: late, Order: 1}}}})
+		took := d.finish(2)
+		if _, cold := d.tries(); (cold == 1) != lasting || took > 25*time.Second {
+			t.Errorf("%s: %d tasks went cold, and the drain took %v", name, cold, took)
+		}
+	}
+}
+
+func TestANewLeaderTriesAnUnmovableTaskLiveBeforeItGoesCold(t *testing.T) {
+	for name, lasting := range map[string]bool{"the obstacle has passed": false, "it lasts, and shows only in the freeze": true} {
+		r := newRig(t, 2, 1)
+		task := r.create(1, "h0")
+		r.spoilAt(wire.CauseObstacle, 1)
+		d := r.drain(state.StartDrain{AllowCold: true})
+		r.until(time.Second, func() bool { return r.m.Drain(d.key).Task(task).Unmovable })
+		if !lasting {
+			r.spoil = nil
+		}
+		r.elect()
+		r.allowCold()
+		d.finish(1)
+		if live, cold := d.tries(); live != 2 || (cold == 1) != lasting {
+			t.Errorf("%s: the task had %d live tries and %d cold ones", name, live, cold)
+		}
+	}
+}

@@ -85,6 +85,8 @@ type Evict struct {
 	NoRoom string // why no target has
 	// Neighbours are those that the task had at To. Moves that were ahead in the log may have added some.
 	Neighbours Neighbours
+	// Again gives a task that was unmovable another live try, before it would go cold.
+	Again bool
 }
 
 func (*Evict) opcode() opcode { return opEvict }
@@ -101,6 +103,7 @@ func (op *Evict) code(c *codec) {
 		number(c, &op.Neighbours.Host)
 		number(c, &op.Neighbours.Rack)
 	})
+	added(c, edition6, func() { flag(c, &op.Again) })
 }
 
 func (*Evict) check() error { return nil }
@@ -116,6 +119,7 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 		return m.evict1(d, from, op)
 	}
 	t := d.Task(op.Task).For(op.Cold)
+	t.Unmovable = t.Unmovable && !op.Again
 	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && m.Room(d, t.Group) <= 0 || from.HeldGroup(op.Task) != "" {
 		return outdated
 	}
@@ -140,7 +144,7 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 		}
 		return refusal
 	}
-	if t.NoTarget {
+	if t.NoTarget || op.Again {
 		t.NoTarget = false
 		m.setTask(d, t)
 	}

@@ -364,7 +364,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	if refusal, overruled := op.overruled(m, d); overruled {
 		return refusal
 	}
-	stallLimit, allowedCold := d.StallLimit(), d.AllowsCold()
+	stallLimit := d.StallLimit()
 	d.MaxStall = *cmp.Or(op.MaxStall, &d.MaxStall)
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
@@ -384,9 +384,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 		m.setTask(d, DrainTask{Step: s, Planned: true})
 		changed = append(changed, s.Task)
 	}
-	// An obstacle may have passed, and must not cost a task its memory without another try.
-	mayGoCold := m.edition >= edition6 && d.AllowsCold() && !allowedCold
-	if op.Resume || mayGoCold || m.edition >= edition5 && d.StallLimit() != stallLimit {
+	if op.Resume || m.edition >= edition5 && d.StallLimit() != stallLimit {
 		for _, t := range slices.Collect(d.Tasks()) {
 			m.setTask(d, DrainTask{Step: t.Step, Planned: t.Planned})
 		}
