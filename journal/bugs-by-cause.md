@@ -70,6 +70,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A CNI 0.3 DEL succeeded without the cluster's directory](bugs/old-cni-del-succeeds-without-the-cluster.md)
 - [An owed `discard` ended a live copy in the same epoch](bugs/owed-discard-kills-a-container-that-came-back.md)
 - [An owner that was removed between hops came back](bugs/owner-removed-between-hops-comes-back.md)
+- [An obstacle that had passed made a drain restart a container](bugs/passed-obstacle-makes-a-drain-restart-a-container.md)
 - [A paused drain hid a replica from its spread group](bugs/paused-drain-hides-a-replica-from-its-group.md)
 - [A paused sender did not hear of a reset that was lost](bugs/paused-sender-misses-a-lost-reset.md)
 - [A paused perch-services had kubelet kill pods](bugs/paused-services-fail-probes.md)
@@ -96,6 +97,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [After a move to another kernel, later live moves aborted](bugs/second-move-after-a-change-of-kernel.md)
 - [`host.pem` outlived the change-over of two hosts in one directory](bugs/shared-certificate-outlives-a-change-over-of-two-hosts.md)
 - [A shared UDP port went to the wrong family (open across a move)](bugs/shared-udp-port-goes-to-the-wrong-family.md)
+- [A slow start made a deadline restart a task with minutes to spare](bugs/slow-start-makes-a-deadline-restart-a-task.md)
 - [A move guessed whether two paths were one storage](bugs/storage-was-shared-by-guess.md)
 - [`perch stream` exited 0 with its input unsent](bugs/stream-command-says-done.md)
 - [A containerd task whose first container had stopped moved wrongly, or not at all](bugs/task-outlives-its-first-containerd-container.md)
@@ -116,17 +118,20 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A cancelled restore kept its copy](bugs/cancelled-restore-keeps-its-copy.md)
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
 - [`Conn.Close` lost the reply to an unread upload](bugs/close-drops-the-reply.md)
+- [A cold move lost a program whose module the target lacked](bugs/cold-move-loses-a-program-whose-module-the-target-lacks.md)
 - [A container could start on files that were still arriving](bugs/container-starts-on-arriving-files.md)
 - [Each crash of a program that dials left a lost task](bugs/crashed-dialer-leaves-a-lost-task.md)
 - [With the CRIU mover, deleting a task killed its program at once](bugs/criu-deletion-gave-no-sigterm.md)
 - [A task was listed with a checkpoint whose process had died](bugs/dead-checkpoint-is-still-listed.md)
 - [A deadline let a task arrive, and forgot tasks whose check had failed](bugs/deadline-misses-arrivals-and-failed-checks.md)
+- [A deadline waited twice for a hung target](bugs/deadline-waits-twice-for-a-hung-target.md)
 - [Connections to a deleted task hung](bugs/deleted-address-hangs.md)
 - [Deleted clients left their streams behind](bugs/deleted-clients-leave-streams.md)
 - [A deleted sender's acknowledged messages were dropped](bugs/deletion-drops-acknowledged-messages.md)
 - [`if_silent` did not tell a scheduler that it was deposed](bugs/deposed-scheduler-is-not-told-by-if-silent.md)
 - [A drain dropped the step of a task that had not left](bugs/drain-dropped-a-step-too-soon.md)
 - [Maintenance by the book raised alerts](bugs/drained-host-raises-an-alert.md)
+- [A drain's checks were counted as dropped datagrams](bugs/drains-checks-count-as-drops.md)
 - [A dry run blocked Go tasks for want of a mover](bugs/dry-run-blocks-go-tasks-for-want-of-a-mover.md)
 - [A dry run passed tasks that their target then refused](bugs/dry-run-checks-less-than-a-move.md)
 - [A dry run counts one disk as two](bugs/dry-run-counts-one-disk-as-two.md)
@@ -139,17 +144,20 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [`perch exec` left the children of a command that ended well](bugs/exec-leaves-children-of-a-command-that-ends-well.md)
 - [A fenced task's server ran on behind its wrapper script](bugs/fenced-database-runs-on.md)
 - [Some calls lacked a term, a tenant or a date's meaning](bugs/fields-reached-only-some-calls.md)
+- [A server read a finished request again, after a cut or a gateway's death](bugs/finished-request-arrives-twice.md)
 - [An agent that started afresh left given-up programs running](bugs/fresh-agent-leaves-given-up-programs.md)
 - [A gone source stopped a limited drain](bugs/gone-source-stops-a-limited-drain.md)
 - [A group that was held back moved anyway](bugs/held-group-moves-anyway.md)
 - [One host could lose another's tasks through the API](bugs/host-acts-on-another.md)
 - [A host could register at a replica's address](bugs/host-takes-a-replicas-address.md)
+- [A standby that was made afresh abandoned a robust mutex](bugs/killed-standby-abandons-a-mutex.md)
 - [A label given between hops was dropped](bugs/label-given-between-hops-is-dropped.md)
 - [A cordon kept a listener from its own address](bugs/listen-again-fails-under-a-cordon.md)
 - [A server on `Listen` could not have its address back](bugs/listener-loses-its-address.md)
 - [A move changed what a mapping of an overwritten file shows](bugs/move-swaps-overwritten-data-under-a-mapping.md)
 - [A moved pod's Secret outlasted it](bugs/moved-pods-secret-outlasts-it.md)
 - [A move's target was listed as empty](bugs/moving-task-is-not-counted.md)
+- [TCP hung for two minutes when its way narrowed](bugs/narrowed-way-hangs-tcp.md)
 - [A network gave a container another tenant's address](bugs/network-gives-out-another-tenants-address.md)
 - [An agent with namespaces ignored a changed rack](bugs/new-rack-is-ignored.md)
 - [An old `admin.pem` gets the new keys (open)](bugs/old-admin-certificate-gets-the-new-keys.md)
@@ -189,6 +197,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A program that outlived a rotation left its task behind](bugs/run-outlives-rotation.md)
 - [An exec in a moved container of runc alone had the target's clock](bugs/runc-exec-after-a-move-has-another-clock.md)
 - [A second drain overrode the first, and one uncordon lifted two cordons](bugs/second-drain-overrides-the-first.md)
+- [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
 - [An open `perch stream` held up a rotation of keys](bugs/stream-holds-up-a-rotation.md)
 - [Nothing under systemd noticed a stuck node](bugs/stuck-node-is-never-restarted.md)
@@ -212,6 +221,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A moved container lacked part of what its runtime had given it](bugs/copy-lacked-part-of-the-runtimes-state.md)
 - [A CRIU move drops a program's keys and lifts its Landlock sandbox](bugs/criu-dropped-keys-and-sandboxes.md)
 - [A CRIU move dropped events, senders' names and signing keys in silence](bugs/criu-dropped-more-in-silence.md)
+- [CRIU dropped a trigger for pressure](bugs/criu-drops-a-pressure-trigger.md)
 - [Whatever CRIU dropped passed, unless it was on a list](bugs/criu-drops-unlisted-state.md)
 - [A CRIU move dropped the datagrams that waited unread](bugs/criu-drops-unread-datagrams.md)
 - [A CRIU move left a socket's other directory or hard link dead](bugs/criu-left-a-moved-or-linked-socket-dead.md)
@@ -230,6 +240,7 @@ The copy lacked something that the source had, or had it in another form.
 - [`SO_PEERCRED` named root after a move](bugs/move-changes-a-unix-peer.md)
 - [A move changes the time of a Unix listener's file](bugs/move-changes-the-time-of-a-listeners-file.md)
 - [A live move closed a Lucene index](bugs/move-closes-a-lucene-index.md)
+- [A move cut bytes out of a spliced pipe](bugs/move-cuts-bytes-out-of-a-spliced-pipe.md)
 - [A standby changed timers' signals, and what wait tells](bugs/move-disturbs-timers-and-waits.md)
 - [A move dropped what a finished container had left in its pod's /dev/shm](bugs/move-drops-a-finished-containers-shared-memory.md)
 - [A mapping that kept a file's lock lost its settings](bugs/move-drops-a-locked-mappings-advice.md)
@@ -240,9 +251,13 @@ The copy lacked something that the source had, or had it in another form.
 - [A move dropped more of a process's state](bugs/move-drops-small-state.md)
 - [A move forgot the error that followed unread messages](bugs/move-forgets-a-peers-restart.md)
 - [A move gave some open files an administrator's rights](bugs/move-gives-open-files-more-rights.md)
+- [A move hid a failed write from `fsync`](bugs/move-hides-a-failed-write-from-fsync.md)
 - [A watch misses what others do to its files during the freeze](bugs/move-hides-the-freezes-file-events.md)
 - [An area that had been divided never became one again](bugs/move-keeps-a-divided-area-apart.md)
 - [A move made a read-only bind writable](bugs/move-makes-a-read-only-bind-writable.md)
+- [A move made a server take its file for another](bugs/move-makes-a-server-take-its-file-for-another.md)
+- [After a move, `dlopen` gave another library](bugs/move-makes-dlopen-give-another-library.md)
+- [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
 - [A move turned an urgent byte into an ordinary one](bugs/move-sent-urgent-data-as-ordinary.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
 - [A moved JVM could not end its children](bugs/moved-jvm-cannot-kill-its-child.md)
@@ -272,6 +287,7 @@ The copy lacked something that the source had, or had it in another form.
 The move's own work, such as a stop, a probe or a second copy, was noticed by the task or its neighbours.
 
 - [A look at a task could harm it, though its move then aborted](bugs/a-look-harms-the-task.md)
+- [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
 - [A handler over the vDSO moved with half a reading](bugs/clock-read-under-a-handler.md)
 - [A move filled a hole in a tmpfs file](bugs/comparison-fills-a-hole-in-a-tmpfs.md)
 - [A copy hid the failure of a probe that may not fail even once](bugs/copy-hides-a-probe-that-may-fail-only-once.md)
@@ -298,6 +314,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move made a task larger, and its limit then killed it](bugs/move-swells-a-tasks-memory.md)
 - [A move told each parent that its child had stopped](bugs/move-tells-a-parent-of-its-childs-stop.md)
 - [A moved pod read that it had no labels](bugs/moved-pod-reads-that-it-has-no-labels.md)
+- [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
@@ -305,6 +322,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
 - [A stop cuts a blocking transfer short](bugs/stop-cuts-a-transfer-short.md)
 - [A move's own stop left a watch with an unread event](bugs/stop-makes-an-unread-event.md)
+- [A move or an agent's restart reset new connections to a busy server](bugs/strays-answer-resets-a-cookies-connection.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)
 
 ## The platform behaved otherwise than assumed
@@ -318,6 +336,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [Calls failed for a second after five idle minutes](bugs/call-fails-after-idle-minutes.md)
 - [A client of containerd deleted a container whose cold move aborted](bugs/client-deletes-a-container-in-a-cold-move.md)
 - [ADD and CHECK passed for addresses that did not work](bugs/cni-gives-an-address-that-does-not-work.md)
+- [A cold move started a program in another directory](bugs/cold-move-starts-a-program-in-another-directory.md)
 - [A container with a terminal or a user namespace did not move, even cold](bugs/container-with-a-terminal-never-moves.md)
 - [A containerd container could not move back after an `ip netns add`](bugs/containerd-cannot-move-back-after-an-ip-netns-add.md)
 - [containerd is slow to restart during a cold move](bugs/containerd-cannot-restart-in-a-cold-move.md)
@@ -365,6 +384,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [Nodes got small socket buffers in silence](bugs/small-socket-buffers.md)
 - [No lookup found a socket with `SO_BINDTODEVICE`](bugs/socket-on-a-device.md)
 - [A socket option that a restore could not set aborted every move](bugs/socket-option-aborts-every-move.md)
+- [A standby kept pages of a file's mapping that its task had dropped](bugs/standby-keeps-dropped-pages-of-a-file.md)
 - [A command with a full pipe ignored SIGTERM](bugs/stuck-output-ignores-signals.md)
 - [What a tmpfs gained in mid-move escaped its container's limit](bugs/tmpfs-filled-in-mid-move-escapes-the-limit.md)
 - [systemd did not restart a node that had panicked](bugs/units-do-not-restart-a-crash.md)
@@ -409,6 +429,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A move that was retried to the same target destroyed the task](bugs/retried-move-kills-the-task.md)
 - [Two quick link bounces lost a task's default routes](bugs/second-bounce-loses-the-ipv6-routes.md)
 - [A second move took a container that a cold move had yet to restart](bugs/second-cold-move-leaves-a-containers-files-in-run.md)
+- [A standby's freeze trusted what was read before the copy](bugs/standbys-freeze-trusts-what-was-read-before-the-copy.md)
 - [Stopping `perch run` during a CRIU move did not stop the program](bugs/stop-during-a-criu-move.md)
 - [A host that stopped cleanly was still given tasks](bugs/stopped-host-tells-nobody.md)
 - [A stopping agent took new moves, and then ended the tasks](bugs/stopping-agent-takes-moves.md)
@@ -635,6 +656,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A full directory made the agent exit](bugs/full-directory-stops-the-agent.md)
 - [A full disk killed a program that could move, or cut its output in silence](bugs/full-disk-kills-a-movable-program.md)
 - [A full disk stalled the ending of a move](bugs/full-disk-stalls-a-moves-ending.md)
+- [An agent panicked when its lane's registry was full](bugs/full-registry-crashes-an-agent.md)
 - [A task with very many senders stalled for seconds after its move](bugs/held-packets-are-quadratic.md)
 - [A hot task's storm outlasts its moves (open)](bugs/hot-task-storm-outlasts-its-moves.md)
 - [A volume's journal needs room on the first disk](bugs/journal-of-a-volume-fills-the-first-disk.md)
@@ -646,6 +668,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [Many Unix connections lengthen the freeze](bugs/many-unix-connections-lengthen-the-freeze.md)
 - [Deletions beyond a budget were not announced](bugs/mass-deletion-is-not-announced.md)
 - [Tasks of alternating kinds held the log's thread for seconds](bugs/mixed-kinds-stall-the-store.md)
+- [A standby's mover held a second copy of a heap, or of deleted files](bugs/mover-holds-a-second-copy.md)
 - [A nearly full tmpfs was rewritten in the freeze](bugs/nearly-full-tmpfs-is-rewritten-in-the-freeze.md)
 - [A Node with a limit on its address space aborted in the freeze](bugs/node-with-an-address-limit-aborts-in-the-freeze.md)
 - [Short of CPU, a fleet did not recover](bugs/overload-feeds-itself.md)
@@ -654,6 +677,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A replica on a slow link never caught up](bugs/replica-on-a-slow-link.md)
 - [Retired hosts made each new leader lose its term](bugs/retired-hosts-depose-leaders.md)
 - [Retries keep one rack's link full for good](bugs/retries-keep-a-link-full.md)
+- [Room was a guess that nothing enforced](bugs/room-was-a-guess-that-nothing-enforced.md)
 - [A task that dials unknown addresses silences its neighbours](bugs/scanner-deafens-its-host.md)
 - [A seal leaves no room for a file's own attributes](bugs/seal-leaves-no-room-for-a-files-attributes.md)
 - [Seals doubled the room of a volume's small files](bugs/seals-double-the-room-of-a-volumes-small-files.md)
@@ -669,6 +693,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 
 A timeout, a back-off or a pace did not suit the delay that it met.
 
+- [A timeout of `resume` ended a sound task](bugs/a-timeout-of-resume-ends-a-sound-task.md)
 - [A `Checkpoint` that blocked kept its move open for ever](bugs/blocked-checkpoint-freezes-for-ever.md)
 - [A large state could not cross a round trip of 10 ms](bugs/checkpoint-over-distance.md)
 - [After a partition, a TCP sender slept at a window that had opened](bugs/closed-window-sleeps.md)
@@ -687,6 +712,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A passing refusal barred a target for the rest of a drain](bugs/passing-refusal-barred-a-target.md)
 - [A caller that was paused for 11 minutes wrote twice](bugs/paused-caller-writes-twice.md)
 - [A drain evicted healthy pods whose exec probes were slow](bugs/pod-with-a-slow-exec-probe-is-evicted.md)
+- [A pool of connections took up to 9 s to resume after a cut](bugs/pool-resumes-slowly-after-a-cut.md)
 - [A stream that goes round a cut stalls for seconds](bugs/relayed-stream-stalls-for-seconds.md)
 - [A restored socket took the freeze for its round trip](bugs/restored-socket-measures-the-freeze.md)
 - [perch run gave up 2 s after a new leader had begun to serve](bugs/run-misses-the-new-leader.md)
@@ -719,6 +745,7 @@ Input was taken in another meaning, or a message, the package or the manual said
 - [A drain blamed an uncordon or a restore that had not happened](bugs/drain-blames-an-uncordon.md)
 - [A blocked drain kept giving its first reason](bugs/drain-gives-a-stale-reason.md)
 - [A mistyped rack to avoid was ignored](bugs/excluded-racks-are-not-checked.md)
+- [The guide's second restore took the first one's backup](bugs/guides-second-restore-takes-the-first-ones-backup.md)
 - [Input was taken in another meaning, or in silence](bugs/input-with-another-meaning.md)
 - [A list on several lines was cut to its first](bugs/list-on-several-lines.md)
 - [Small things that the manual said and the product did not do](bugs/manual-said-untrue-things.md)
@@ -746,6 +773,7 @@ A test or a checker raised a false alarm, or excused too much.
 - [The audit broke on a seed where the product was right](bugs/audit-counts-time-without-a-majority.md)
 - [The record checker called a due fence needless](bugs/checker-called-a-due-fence-needless.md)
 - [The record checker excused too much, and misread a stopping host](bugs/checker-excused-too-much.md)
+- [The record checker forgot writes whose outcome was unknown](bugs/checker-forgets-unknown-writes.md)
 - [The record checker called two waits stalls that the guarantees allow](bugs/checker-raised-two-false-alarms.md)
 - [Four checks excused more than they had to](bugs/checks-excused-too-much.md)
 - [CI could not pass on a processor without AMX](bugs/ci-needs-amx.md)
@@ -790,11 +818,14 @@ The entry collects unrelated bugs, or its cause was never traced.
 
 These entries have no line in the list of labels.
 
-- [A timeout of `resume` ended a sound task](bugs/a-timeout-of-resume-ends-a-sound-task.md)
-- [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
-- [An agent panicked when its lane's registry was full](bugs/full-registry-crashes-an-agent.md)
-- [A standby that was made afresh abandoned a robust mutex](bugs/killed-standby-abandons-a-mutex.md)
-- [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
-- [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
-- [A standby kept pages of a file's mapping that its task had dropped](bugs/standby-keeps-dropped-pages-of-a-file.md)
-- [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
+- [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
+- [A standby's fallback spent a pod's tries](bugs/fallback-spends-a-pods-tries.md)
+- [A move dropped the lines that conmon had yet to log](bugs/move-drops-log-lines-that-conmon-has-yet-to-write.md)
+- [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
+- [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
+- [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
+- [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
+- [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
+- [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
+- [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
+- [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)

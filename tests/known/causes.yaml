@@ -1,6 +1,8 @@
 # The main cause of each entry of journal/bugs. A model gave these labels. bugindex_test.go defines the causes.
 # After a change, `go test ./tests/known -update` rewrites journal/bugs-by-cause.md. Keep the lines sorted, so that edits merge.
 a-look-harms-the-task: side-effect
+a-timeout-of-resume-ends-a-sound-task: timer
+abort-copies-shared-huge-pages: side-effect
 aborted-moves-json-lacks-its-freeze: interface
 aborted-restore-discards-the-next-trys-container: guess
 add-during-a-drain: race
@@ -47,6 +49,7 @@ changes-by-name-between-hops-are-undone: missed-case
 check-passes-a-bad-device: interface
 checker-called-a-due-fence-needless: test
 checker-excused-too-much: test
+checker-forgets-unknown-writes: test
 checker-raised-two-false-alarms: test
 checkpoint-delivers-a-message-again: race
 checkpoint-over-distance: timer
@@ -74,7 +77,9 @@ cni-leaves-tasks-behind: half-done
 cold-move-empties-a-containers-tmpfs: not-carried
 cold-move-kills-a-dependent-sidecar: race
 cold-move-leaves-a-record-without-its-snapshot: half-done
+cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
+cold-move-starts-a-program-in-another-directory: platform
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
 congested-writers-deadlock: limit
@@ -97,6 +102,7 @@ criu-cuts-a-sleep-short: side-effect
 criu-deletion-gave-no-sigterm: missed-case
 criu-dropped-keys-and-sandboxes: not-carried
 criu-dropped-more-in-silence: not-carried
+criu-drops-a-pressure-trigger: not-carried
 criu-drops-unlisted-state: not-carried
 criu-drops-unread-datagrams: not-carried
 criu-freezes-a-spawning-container: platform
@@ -132,6 +138,7 @@ deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
 deadline-stands-still-without-a-leader: timer
 deadline-waited-for-a-spread: timer
+deadline-waits-twice-for-a-hung-target: missed-case
 del-before-the-agent-leaves-the-task: guess
 del-during-a-move: race
 del-in-a-cancelled-checkpoint-deletes-the-task: race
@@ -159,6 +166,7 @@ drain-in-mid-upgrade-moves-no-program: releases
 drain-makes-sqlcipher-lose-commits: guess
 drain-tries-only-bad-targets: timer
 drained-host-raises-an-alert: missed-case
+drains-checks-count-as-drops: missed-case
 dry-run-blocks-go-tasks-for-want-of-a-mover: missed-case
 dry-run-checks-less-than-a-move: missed-case
 dry-run-counts-one-disk-as-two: missed-case
@@ -194,6 +202,7 @@ fenced-database-runs-on: missed-case
 fields-reached-only-some-calls: missed-case
 file-that-lost-a-name-stops-a-drain: platform
 files-get-new-inode-numbers: not-carried
+finished-request-arrives-twice: missed-case
 first-dial-hangs-after-a-restore: lost-history
 first-messages-reach-two-copies: race
 first-move-from-0-5-has-some-of-its-losses: releases
@@ -215,6 +224,7 @@ full-directory-stops-the-agent: limit
 full-disk-kills-a-movable-program: limit
 full-disk-stalls-a-moves-ending: limit
 full-link-drops-uncounted: platform
+full-registry-crashes-an-agent: limit
 garbled-state: several
 gateway-bursts-and-floods: several
 gateway-link-bounce: platform
@@ -228,6 +238,7 @@ given-up-host-is-never-fenced: partial-view
 going-back-after-the-finish-strands-hosts: releases
 going-back-to-0-4-lost-the-supervisor: releases
 gone-source-stops-a-limited-drain: missed-case
+guides-second-restore-takes-the-first-ones-backup: interface
 half-created-thread-is-missed: race
 handover-is-first-tried-after-the-commit: platform
 held-group-moves-anyway: missed-case
@@ -259,6 +270,7 @@ killed-checkpoint-takes-the-last-files: half-done
 killed-dump-kills-the-task: half-done
 killed-shim-loses-a-task-whose-cold-move-aborts: platform
 killed-source-forgets-its-move: half-done
+killed-standby-abandons-a-mutex: missed-case
 killed-supervisor-leaves-a-container-paused: half-done
 killed-supervisor-left-children: half-done
 killed-waiter-loses-an-arriving-task: half-done
@@ -320,6 +332,7 @@ move-changes-a-unix-peer: not-carried
 move-changes-the-time-of-a-listeners-file: not-carried
 move-closes-a-lucene-index: not-carried
 move-commits-a-volume-that-the-target-changed: guess
+move-cuts-bytes-out-of-a-spliced-pipe: not-carried
 move-disturbs-timers-and-waits: not-carried
 move-drops-a-finished-containers-shared-memory: not-carried
 move-drops-a-locked-mappings-advice: not-carried
@@ -334,6 +347,7 @@ move-forgets-a-peers-restart: not-carried
 move-from-0-5-drops-a-workers-lock: releases
 move-from-0-5-empties-address-labels: releases
 move-gives-open-files-more-rights: not-carried
+move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
 move-keeps-a-divided-area-apart: not-carried
 move-leaves-a-route-watcher-unmovable: side-effect
@@ -341,6 +355,9 @@ move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
 move-loses-a-timer-that-is-due: race
 move-makes-a-read-only-bind-writable: not-carried
+move-makes-a-server-take-its-file-for-another: not-carried
+move-makes-dlopen-give-another-library: not-carried
+move-makes-lazily-freed-memory-permanent: not-carried
 move-misleads-a-goroutine-in-sqlite: side-effect
 move-misses-a-late-writer: race
 move-names-a-unix-client: side-effect
@@ -360,6 +377,8 @@ moved-pod-reads-that-it-has-no-labels: side-effect
 moved-pods-secret-outlasts-it: missed-case
 moved-socket-reneges: not-carried
 moved-task-loses-its-routes-in-a-bounce: guess
+mover-holds-a-second-copy: limit
+mover-keeps-and-refills-shared-memory: side-effect
 mover-under-its-tasks-limits: side-effect
 moves-break-tcp-connections: not-carried
 moves-dropped-what-files-depend-on: not-carried
@@ -369,6 +388,7 @@ moving-task-is-not-counted: missed-case
 named-semaphore-stops-a-move: platform
 names-stood-for-files: guess
 namesake-runs-no-program: lost-history
+narrowed-way-hangs-tcp: missed-case
 nearly-full-tmpfs-is-rewritten-in-the-freeze: limit
 network-gives-out-another-tenants-address: missed-case
 network-records-looked-at-again: several
@@ -416,6 +436,7 @@ packaged-hosts-commands-miss-their-agent: missed-case
 packets-arrive-twice: race
 pages-contradict-each-other: interface
 pages-that-were-untrue: interface
+passed-obstacle-makes-a-drain-restart-a-container: guess
 passing-directories-abort-a-move: platform
 passing-refusal-barred-a-target: timer
 paused-caller-writes-twice: timer
@@ -443,6 +464,7 @@ podmans-own-containers-get-in-the-way: several
 pods-could-not-move-after-a-restore: lost-history
 pods-cross-tenants-on-eth1: missed-case
 pods-that-move-together-lose-their-owner: race
+pool-resumes-slowly-after-a-cut: timer
 power-cuts-undid-a-moves-ending: half-done
 prefixes-with-a-space-stop-a-gateway: interface
 processes-with-one-address-space: missed-case
@@ -542,6 +564,7 @@ revocation-repeated-after-the-finish-kills-the-successor: releases
 revocation-stopped-other-machines: several
 revocation-went-by-records: guess
 room-is-reserved-on-one-disk: missed-case
+room-was-a-guess-that-nothing-enforced: limit
 root-task-reaches-the-keys: platform
 rootfs-client-that-names-a-container-blocks-its-cold-move: guess
 rotation-leaves-a-second-copy: partial-view
@@ -597,6 +620,7 @@ slow-clock-and-small-lockouts: several
 slow-disks-elect-nobody: timer
 slow-dump-loses-its-task: timer
 slow-handshake-then-restart-waits-5-s: timer
+slow-start-makes-a-deadline-restart-a-task: guess
 small-socket-buffers: platform
 small-tmpfs-loses-a-pipes-link-and-a-socket: not-carried
 small-transfers-slow-under-jitter: timer
@@ -609,6 +633,9 @@ staged-memory-changes-its-shape: not-carried
 stale-host-revives-an-ended-peering: lost-history
 stalled-readers-slow-a-server: timer
 standby-flips-a-bit-in-a-former-stack: side-effect
+standby-keeps-dropped-pages-of-a-file: platform
+standby-swells-unmeasured: missed-case
+standbys-freeze-trusts-what-was-read-before-the-copy: race
 start-fails-silently: interface
 start-runs-before-it-is-saved: half-done
 starting-gateway-exits-at-a-restore: lost-history
@@ -627,6 +654,7 @@ stopped-server-hangs-clients: missed-case
 stopping-agent-takes-moves: race
 stopping-source-drops-a-release: race
 storage-was-shared-by-guess: guess
+strays-answer-resets-a-cookies-connection: side-effect
 stream-command-says-done: guess
 stream-holds-up-a-rotation: missed-case
 stuck-node-is-never-restarted: missed-case
@@ -687,11 +715,3 @@ watcher-of-opens-moves-only-cold: side-effect
 watchers-depose-the-leader: limit
 window-probe-taken-for-a-state: guess
 zero-address-cannot-be-read-back: missed-case
-slow-start-makes-a-deadline-restart-a-task: guess
-passed-obstacle-makes-a-drain-restart-a-container: guess
-deadline-waits-twice-for-a-hung-target: missed-case
-guides-second-restore-takes-the-first-ones-backup: interface
-cold-move-starts-a-program-in-another-directory: platform
-cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
-drains-checks-count-as-drops: missed-case
-checker-forgets-unknown-writes: test

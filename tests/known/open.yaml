@@ -46,61 +46,6 @@ bugs:
       - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: new-inode-numbers-lose-data
-    kind: lost data
-    text: >-
-      A moved file has new device and inode numbers, and some programs take those for its identity. After a live move Firebird loses commits, Samba forgets its locks, and `varnishncsa` drops lines. Move such tasks cold.
-    scripts: [move-makes-firebird-lose-commits, move-makes-samba-forget-its-locks, move-makes-varnish-drop-log-lines]
-  - name: room-is-not-enforced
-    kind: lost data
-    text: >-
-      Movers take memory that nothing has reserved, above all for a task with thousands of threads, files or mappings. On a host with under about 700 MiB free, a move or a dry run can make the kernel kill another container.
-    scripts: [drain-of-a-host-short-of-memory-kills-a-container, mover-outgrows-its-reserve-and-kills-a-neighbour, arrival-with-many-threads-kills-a-resident]
-  - name: move-into-a-full-host-kills-another-container
-    kind: lost data
-    text: >-
-      If a task maps a hole in its heap again during the copy, as a JVM does, the target takes a second copy of that heap. On a full host the kernel then kills another container.
-    scripts: [move-into-a-full-host-kills-another-container, filled-hole-makes-the-target-hold-a-second-copy]
-  - name: move-keeps-freed-shared-memory-and-kills-its-task
-    kind: lost data
-    text: >-
-      During a copy the mover keeps shared memory that the task has freed, or fills it again. A container can then be killed at its limit.
-    scripts: [move-keeps-freed-shared-memory-and-kills-its-task, move-refills-freed-shared-memory]
-  - name: cancelled-move-copies-shared-huge-pages-and-kills-workers
-    kind: lost data
-    text: >-
-      A cancelled move can give forked workers their own copies of huge pages that they shared, so that they are killed at their limit.
-    scripts: [cancelled-move-copies-shared-huge-pages-and-kills-workers]
-  - name: move-makes-lazily-freed-memory-permanent
-    kind: lost data
-    text: >-
-      Memory that a program has given back with `MADV_FREE` arrives as ordinary memory, so the container can later be killed at its limit.
-    scripts: [move-makes-lazily-freed-memory-permanent]
-  - name: move-swells-the-children-of-several-threads
-    kind: lost data
-    text: >-
-      Workers that several threads have forked each arrive with a copy of memory that they shared, and can later be killed at their limit.
-    scripts: [move-swells-the-children-of-several-threads]
-  - name: move-cuts-bytes-out-of-haproxys-spliced-streams
-    kind: lost data
-    text: >-
-      A pipe that `splice` has filled beyond its nominal size loses the excess in a live move, so HAProxy with `option splice-response` sends wrong bytes. Turn splicing off.
-    scripts: [move-cuts-bytes-out-of-haproxys-spliced-streams]
-  - name: standby-loses-a-tmpfs-whose-parent-is-renamed
-    kind: lost data
-    text: >-
-      If a container renames a directory above one of its tmpfs mounts during the copy, the mount and its files are lost.
-    scripts: [standby-loses-a-tmpfs-whose-parent-is-renamed]
-  - name: move-hides-a-failed-write-from-fsync
-    kind: lost data
-    text: >-
-      If the source's disk has failed a write that the task has yet to hear of, its `fsync` succeeds after a live move.
-    scripts: [move-hides-a-failed-write-from-fsync]
-  - name: sources-long-pause-after-an-abort-destroys-its-task
-    kind: lost data
-    text: >-
-      If a host stands still for over about 25 s just as its agent resumes a task, the task is ended.
-    scripts: [sources-long-pause-after-an-abort-destroys-its-task, targets-long-pause-at-the-resume-loses-a-task]
   - name: move-loses-a-file-of-podman-cp
     kind: lost data
     text: >-
@@ -141,6 +86,36 @@ bugs:
     text: >-
       A machine whose Node was deleted, and that goes on as a plain host, is switched off by the controller at its next silence. Its tasks are then lost. Give it another name.
     scripts: [deleted-node-loses-its-other-tasks-to-a-short-silence]
+  - name: move-leaves-an-overlay-mounts-files-behind
+    kind: lost data
+    text: >-
+      A containerd container's mount that is neither a bind nor a tmpfs, such as an overlay, stays behind. The moved container sees the target's directories.
+    scripts: [move-leaves-an-overlay-mounts-files-behind]
+  - name: cold-move-swaps-a-podman-secret
+    kind: lost data
+    text: >-
+      After a cold move a Podman container has the target's secret of that name in place of its own.
+    scripts: [cold-move-swaps-a-podman-secret]
+  - name: move-shrinks-an-enlarged-dev-shm
+    kind: lost data
+    text: >-
+      A `/dev/shm` that was enlarged by a remount has its first size after a live move, so a program that has mapped more dies of `SIGBUS`.
+    scripts: [move-shrinks-an-enlarged-dev-shm]
+  - name: containerd-move-drops-what-a-logger-has-yet-to-read
+    kind: lost data
+    text: >-
+      What a containerd container's `binary://` logger has yet to read is lost in a move.
+    scripts: [containerd-move-drops-what-a-logger-has-yet-to-read]
+  - name: claim-named-like-a-configmap-is-never-proved-shared
+    kind: lost data
+    text: >-
+      A pod's claim whose volume has the name of one of its ConfigMap volumes is not proved to be shared, so the moved pod can find an empty directory.
+    scripts: [claim-named-like-a-configmap-is-never-proved-shared]
+  - name: restart-between-hops-gives-a-pod-another-name-for-good
+    kind: lost data
+    text: >-
+      If a StatefulSet's container restarts between its two hops, it keeps the twin's name in its `metadata.name` variable, and may not find its data.
+    scripts: [restart-between-hops-gives-a-pod-another-name-for-good]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -242,41 +217,11 @@ bugs:
     text: >-
       A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
     scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
-  - name: move-back-makes-dlopen-give-another-library
-    kind: wrong answer
-    text: >-
-      A moved file can take the numbers that the task has known for another file. `dlopen` then returns the wrong library. Move such tasks cold.
-    scripts: [move-back-makes-dlopen-give-another-library]
-  - name: move-breaks-dovecots-open-sessions
-    kind: wrong answer
-    text: >-
-      After a live move, every save in an open session of Dovecot fails, since its files have new numbers. Move it cold.
-    scripts: [move-breaks-dovecots-open-sessions]
-  - name: move-turns-dropped-pages-of-a-file-into-stale-copies
-    kind: wrong answer
-    text: >-
-      Pages of a file's private mapping that the task drops during the copy arrive as stale copies, and no longer follow the file.
-    scripts: [move-turns-dropped-pages-of-a-file-into-stale-copies]
-  - name: move-abandons-the-robust-mutex-of-an-orphan
-    kind: wrong answer
-    text: >-
-      If a process's parent ends during the copy, a robust mutex that its second thread holds is marked as abandoned, and another process gets it.
-    scripts: [move-abandons-the-robust-mutex-of-an-orphan]
-  - name: fallback-drops-a-pressure-trigger
-    kind: wrong answer
-    text: >-
-      A trigger on a file of `/proc/pressure` is lost in a live move, and every poll then reports pressure.
-    scripts: [fallback-drops-a-pressure-trigger]
   - name: criu-gives-a-users-sockets-and-pipes-to-root
     kind: wrong answer
     text: >-
       After CRIU has moved a task that is not root's, its sockets and pipes belong to root. A new worker cannot then share its `SO_REUSEPORT` port, nor open `/dev/stdout`.
     stock: [criu-gives-a-users-sockets-and-pipes-to-root]
-  - name: standby-drops-a-directory-watch-that-began-in-the-copy
-    kind: wrong answer
-    text: >-
-      An `F_NOTIFY` watch that begins during the copy is lost.
-    scripts: [standby-drops-a-directory-watch-that-began-in-the-copy]
   - name: move-uses-up-a-proxys-outgoing-ports
     kind: wrong answer
     text: >-
@@ -312,11 +257,6 @@ bugs:
     text: >-
       A moved task can see the old size of a file on NFS that it has just written, if the target has that file's attributes cached.
     stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
-  - name: cut-makes-a-server-get-a-request-twice
-    kind: wrong answer
-    text: >-
-      After a cut or a gateway's death, a server that answers with SYN cookies can read a finished request again, on a connection that nobody opened.
-    scripts: [cut-makes-a-server-get-a-request-twice, dead-gateway-makes-a-server-get-requests-twice]
   - name: podman-stop-in-a-move-leaves-the-container-running
     kind: wrong answer
     text: >-
@@ -342,6 +282,41 @@ bugs:
     text: >-
       A dry run calls a program `cold` though the target lacks the directory in which it was started. The drain then restarts it three times, and moves nothing. Create that directory there.
     scripts: [drain-restarts-a-program-that-its-target-cannot-start]
+  - name: services-members-get-one-anothers-answers
+    kind: wrong answer
+    text: >-
+      Perch's translation of UDP Services can give an answer the wrong sender, or drop it. That takes a socket that talks both to a Service and to its pods, or to two Services of one pod, or that is connected and names the Service again.
+    scripts: [services-members-get-one-anothers-answers, connected-udp-socket-loses-a-services-answers, answer-comes-from-another-service-of-the-same-pod]
+  - name: move-changes-a-programs-host-name
+    kind: wrong answer
+    text: >-
+      A program of `perch run` has the target's host name after a move, so it no longer finds files that it keeps under that name.
+    scripts: [move-changes-a-programs-host-name]
+  - name: pod-move-opens-a-claims-private-files
+    kind: wrong answer
+    text: >-
+      The move of a pod with an `fsGroup` widens the modes of the files on its shared claim. Set `fsGroupChangePolicy: OnRootMismatch`.
+    scripts: [pod-move-opens-a-claims-private-files]
+  - name: pod-move-swaps-a-read-only-subpath
+    kind: wrong answer
+    text: >-
+      A pod's read-only `subPath` shows other files after a move, if its source has been replaced since the pod started.
+    scripts: [pod-move-swaps-a-read-only-subpath]
+  - name: move-refills-an-emptied-volume-from-its-image
+    kind: wrong answer
+    text: >-
+      In a move, Podman treats a volume that has a device as new. It fills an emptied one from the image, and Podman 4 resets its owner and mode at the next restart.
+    scripts: [move-refills-an-emptied-volume-from-its-image, restart-resets-the-owner-of-a-moved-volume-with-a-device]
+  - name: moved-pod-with-a-dot-cannot-resolve-its-host-name
+    kind: wrong answer
+    text: >-
+      A moved pod whose name has a dot cannot look up its own host name once its container has restarted.
+    scripts: [moved-pod-with-a-dot-cannot-resolve-its-host-name]
+  - name: sources-bad-disk-is-blamed-on-every-target
+    kind: wrong answer
+    text: >-
+      A source that cannot read a program's volume blames each target in turn, so `perch status` names sound hosts as failing.
+    scripts: [sources-bad-disk-is-blamed-on-every-target]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -364,16 +339,6 @@ bugs:
     text: >-
       A writer that waits for `SIGIO` after `EAGAIN` never gets it after a live move.
     scripts: [move-loses-the-sigio-that-a-writer-waits-for]
-  - name: narrowed-way-hangs-tcp
-    kind: crash or hang
-    text: >-
-      If the way between two hosts narrows without ICMP, or a task moves to a host with a smaller MTU, a TCP connection can stop for two minutes.
-    scripts: [narrowed-way-hangs-tcp, move-to-a-narrow-host-hangs-tcp]
-  - name: cut-crashes-a-busy-agent
-    kind: crash or hang
-    text: >-
-      An agent panics if its tasks have about 13,000 packets outstanding to a host that does not answer.
-    scripts: [cut-crashes-a-busy-agent, dead-subscribers-crash-an-agent]
   - name: move-reopens-a-containers-ended-input
     kind: crash or hang
     text: >-
@@ -419,6 +384,16 @@ bugs:
     text: >-
       Two sound replicas of three can wait for a vouch if one was briefly away, and the third died as the routers restarted, or has a full disk after a power cut. So can they if the third is dead and a clock jumps.
     scripts: [returning-replica-waits-for-a-dead-ones-router, power-cut-with-a-pin-waits-for-a-full-disk, one-dead-and-one-clock-that-jumps]
+  - name: cold-move-waits-for-a-hung-target-past-its-deadline
+    kind: crash or hang
+    text: >-
+      Under a deadline, a task that goes cold at once waits 30 s for a target whose disk hangs, though another is free, and can miss the deadline.
+    scripts: [cold-move-waits-for-a-hung-target-past-its-deadline]
+  - name: upgrade-pins-programs-where-perch-is-not-in-usr
+    kind: crash or hang
+    text: >-
+      If `perch` is installed outside the system's directories, as in `/opt`, no program moves between hosts with different builds, though a dry run passes. Install it in `/usr/local/bin`.
+    scripts: [upgrade-pins-programs-where-perch-is-not-in-usr]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -461,11 +436,6 @@ bugs:
     text: >-
       A revocation misses a gateway or Go program with its own certificate on that machine, if that host is off. Retire that host, and revoke its name too.
     scripts: [revocation-misses-a-gateway-that-was-shut-down]
-  - name: standby-gives-a-tmpfs-file-its-directorys-acl
-    kind: hole
-    text: >-
-      A file that is renamed during the copy into a tmpfs directory with a default ACL arrives with that ACL, so others may read it.
-    scripts: [standby-gives-a-tmpfs-file-its-directorys-acl]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -646,11 +616,6 @@ bugs:
     text: >-
       The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48. Drains of containers have taken 324 to 700 MiB, where they should take 128.
     scripts: [criu-move-holds-a-second-copy]
-  - name: move-of-deleted-files-takes-gigabytes-of-memory
-    kind: other promise
-    text: >-
-      Moving deleted files takes three to five times their size in memory, at both hosts.
-    scripts: [move-of-deleted-files-takes-gigabytes-of-memory]
   - name: move-drops-a-deleted-files-reserved-room
     kind: other promise
     text: >-
@@ -671,16 +636,6 @@ bugs:
     text: >-
       An agent whose tasks call many others collapses when it is short of CPU, and recovers late. Requests then wait for tens of seconds. Nothing is lost. Leave such hosts spare CPU.
     scripts: [starved-client-stays-collapsed]
-  - name: pool-resumes-slowly-after-a-cut
-    kind: other promise
-    text: >-
-      After a cut, thousands of connections between two tasks take up to 9 s to resume.
-    scripts: [pool-resumes-slowly-after-a-cut, distant-pool-resumes-slowly-after-a-cut]
-  - name: move-resets-a-busy-servers-new-connections
-    kind: other promise
-    text: >-
-      If a client moves, or its agent restarts, while its server's accept queue is full, its new connections are reset.
-    scripts: [move-resets-a-busy-servers-new-connections, restart-resets-a-busy-servers-new-connections]
   - name: podman-log-rotation-aborts-a-move
     kind: other promise
     text: >-
@@ -743,6 +698,41 @@ bugs:
     text: >-
       If a source's agent dies in a cold move's stop, and the task is restarted elsewhere, the agent's return starts the old copy for a moment. On shared storage that runs beside the live one.
     scripts: [given-up-source-of-a-cold-move-starts-its-copy]
+  - name: pod-move-cuts-a-port-forward
+    kind: other promise
+    text: >-
+      A move breaks an open `kubectl port-forward`, after freezing its pod twice in vain.
+    scripts: [pod-move-cuts-a-port-forward]
+  - name: podman-move-restarts-a-containers-timeout
+    kind: other promise
+    text: >-
+      A move starts a Podman container's `--timeout` again.
+    scripts: [podman-move-restarts-a-containers-timeout]
+  - name: podman-volume-with-a-subpath-never-moves
+    kind: other promise
+    text: >-
+      A Podman container that mounts a volume's `subpath` moves neither live nor cold, and the refusal gives a wrong reason.
+    scripts: [podman-volume-with-a-subpath-never-moves]
+  - name: podman-pod-never-moves-to-a-newer-podman
+    kind: other promise
+    text: >-
+      No Podman pod moves between Podman 4 and Podman 5. Lone containers do.
+    scripts: [podman-pod-never-moves-to-a-newer-podman]
+  - name: pod-move-uncharges-a-memory-emptydir
+    kind: other promise
+    text: >-
+      After a move, the files in a pod's memory `emptyDir` no longer count against its limit.
+    scripts: [pod-move-uncharges-a-memory-emptydir]
+  - name: deadline-stops-only-64-containers-at-once
+    kind: other promise
+    text: >-
+      A host's cold moves go in waves of 64, and a deadline allows for only one wave. Give a host with more tasks an earlier deadline.
+    scripts: [deadline-stops-only-64-containers-at-once]
+  - name: racks-new-deadline-skips-a-host-that-another-drain-has
+    kind: other promise
+    text: >-
+      A deadline that is added to a rack's drain misses any host that an earlier drain is emptying. Update that drain too.
+    scripts: [racks-new-deadline-skips-a-host-that-another-drain-has]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
