@@ -38,6 +38,18 @@ Each cell is one run, on four crowded cores. The figures for 0.7 are the indepen
 | 6,000 connections resume after a cut | 3.5 s | 0.8 s |
 | 1,500, at a round trip of 120 ms | 6 to 9 s | 1.0 s |
 
+## What it cost
+
+A server with 1,000 connections was moved by CRIU seven times in each run, in turn with 0.7, on crowded cores. The newer build also had the outlet.
+A standby's stall and the rate of busy services were not measured.
+
+| The client's longest wait in a move, ms | 0.7 | Now |
+|---|---|---|
+| Median of each run | 154; 153; 170 | 159; 175; 162 |
+| Worst of each run | 180; 242; 188 | 169; 659; 179 |
+
+The one wait of 659 ms is unexplained.
+
 ## Wrong guesses
 
 - Credit was first capped at one round's batch. A distant peer's answers come together, so growth stopped at 1,024 a round trip.

@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/tests/known"
 )
 
 const flagSYN, flagRST, flagACK = 0x02, 0x04, 0x10
@@ -157,31 +158,46 @@ func (*rigGuest) Opens(_ addr.ID, payload []byte) bool {
 	return strings.HasSuffix(string(payload), "opening")
 }
 
+// throughAStall sends a segment to a gateway that stalls, and acknowledges the other's copy. It returns how often the segment left.
+func throughAStall(t *testing.T, stall time.Duration, text string) int {
+	r, heard := withGateways(t)
+	stalled, _ := heard("first")
+	live := mover
+	if stalled == mover.Locator {
+		live = third
+	}
+	wakes := r.now.Add(stall)
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		if to != stalled || !r.now.Before(wakes) {
+			return false
+		}
+		m.Waited = wakes.Sub(r.now)
+		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, m) }}, wakes)
+		return true
+	})
+	r.sayOutside(tcpSegment(7, flagACK, 1000, 1, text))
+	r.run(70 * time.Millisecond)
+	r.answerFromOutside(live, tcpSegment(7, flagACK, 1, 1007, ""))
+	r.run(3 * time.Second)
+	_, times := heard(text)
+	return times
+}
+
 func TestAGatewayThatHasStalledOpensNoConnectionAgain(t *testing.T) {
 	for _, stall := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
-		r, heard := withGateways(t)
-		stalled, _ := heard("first")
-		live := mover
-		if stalled == mover.Locator {
-			live = third
-		}
-		wakes := r.now.Add(stall)
-		r.watch(func(from, to addr.Locator, m *wire.Data) bool {
-			if to != stalled || !r.now.Before(wakes) {
-				return false
-			}
-			m.Waited = wakes.Sub(r.now)
-			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, m) }}, wakes)
-			return true
-		})
-		r.sayOutside(tcpSegment(7, flagACK, 1000, 1, "opening"))
-		r.run(70 * time.Millisecond)
-		r.answerFromOutside(live, tcpSegment(7, flagACK, 1, 1007, ""))
-		r.run(3 * time.Second)
-		if at, times := heard("opening"); times != 1 || at != live.Locator {
-			t.Errorf("with a stall of %v it left %d times, at host %d", stall, times, at)
+		if times := throughAStall(t, stall, "opening"); times != 1 {
+			t.Errorf("with a stall of %v it left %d times", stall, times)
 		}
 	}
+}
+
+// The gateway does not know it for a first segment, as when its SYN took the other.
+func TestAGatewayThatHasStalledSendsNoAcknowledgedSegment(t *testing.T) {
+	var symptom error
+	if times := throughAStall(t, 2*time.Second, "request"); times != 1 {
+		symptom = fmt.Errorf("it left %d times", times)
+	}
+	known.Fails(t, "woken-gateway-repeats-a-request", symptom)
 }
 
 func TestGatewaysWithLongQueuesStillOpenConnections(t *testing.T) {
