@@ -30,7 +30,8 @@ func (r *rig) expectPressed(then string) {
 	r.t.Helper()
 	heard := string(r.hosts[hostC].guests[peer.ID].state)
 	for i := range 20 {
-		text, found := fmt.Sprintf("<%d>", i), false
+		var found bool
+		text := fmt.Sprintf("<%d>", i)
 		if _, heard, found = strings.Cut(heard, text); !found || strings.Contains(heard, text) {
 			r.t.Fatalf("segment %d did not come once and in order", i)
 		}
@@ -56,6 +57,14 @@ func TestNothingOfAConnectionOvertakesItsSegmentsInTheOutlet(t *testing.T) {
 			r.run(50 * time.Millisecond) // the device is never emptied
 			r.expectPressed("last")
 		})
+	}
+}
+
+func TestAnOutletWakesItsLane(t *testing.T) {
+	r := newRig(t)
+	r.pressMover()
+	if due := r.hosts[hostA].Deadline(); due.IsZero() || due.After(r.now) {
+		t.Errorf("the host sleeps until %v", due)
 	}
 }
 

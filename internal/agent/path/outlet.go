@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type outlets struct {
 	tasks          []*slot
 	packets, bytes int
 	due            time.Time // the next turn
+	// oldest is when the segment that had waited longest at lookedAt began to.
+	oldest, lookedAt time.Time
 }
 
 // An outlet is the segments that one task has sent and that have yet to leave.
@@ -62,12 +65,19 @@ type outletPacket struct {
 // outletOverhead is charged for each packet in a line.
 const outletOverhead = 192
 
-// wait returns how long the oldest segment has waited.
-func (q *outlets) wait(now time.Time) (longest time.Duration) {
-	for _, t := range q.tasks {
-		longest = max(longest, now.Sub(t.outlet.line[0].since))
+// wait returns about how long the oldest segment has waited. Each packet asks, and a lane may have thousands of tasks,
+// so it looks at them only once in minWait.
+func (q *outlets) wait(now time.Time) time.Duration {
+	if len(q.tasks) == 0 {
+		return 0
 	}
-	return longest
+	if now.Sub(q.lookedAt) >= minWait {
+		q.oldest, q.lookedAt = now, now
+		for _, t := range q.tasks {
+			q.oldest = timer.Earliest(q.oldest, t.outlet.line[0].since)
+		}
+	}
+	return now.Sub(q.oldest)
 }
 
 // unreadFor returns how long the task's packets have come faster than they were read, and whether it can tell.
@@ -132,6 +142,9 @@ func (t *slot) queuesInOutlet(now time.Time, to addr.ID, payload []byte, more bo
 
 func (t *slot) addToOutlet(c *outletPacket) {
 	q := &t.lane.outlets
+	if len(q.tasks) == 0 {
+		q.due = c.since // no Tick need follow a send
+	}
 	if t.outlet == nil {
 		t.outlet = &outlet{latest: map[outletKey]*outletPacket{}}
 		q.tasks = append(q.tasks, t)
