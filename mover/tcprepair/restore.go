@@ -33,10 +33,14 @@ func (s *Socket) RestoreBy(give func(packet []byte) error) (fd int, err error) {
 // A Blank is a socket for [Socket.RestoreInto].
 type Blank struct {
 	FD int
+	// SharesPort says that connect chose the connection's port, and may choose it again for other peers. That needs Linux 6.3.
+	SharesPort bool
+
 	// Its settings, which a restore need not make again.
 	congestion    string
 	receiveBuffer int
-	isBound       bool
+	// isVacated says that it has kept its address from an earlier restore, and its port unless it shared that.
+	isVacated bool
 }
 
 // NewBlank makes one in the calling thread's namespace. That is a quarter of a restore's work and needs no state, so a
@@ -67,12 +71,22 @@ func Vacate(fd int) (Blank, error) {
 	if err != nil {
 		return b, err
 	}
-	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere)); errno != 0 {
-		return Blank{FD: -1}, errors.Join(os.NewSyscallError("connect", errno), unix.Close(fd))
+	c := calls{fd: fd}
+	if c.disconnect(); c.err != nil {
+		return Blank{FD: -1}, errors.Join(c.err, unix.Close(fd))
 	}
-	b.isBound = true
+	b.isVacated = true
 	return b, nil
+}
+
+func (c *calls) disconnect() {
+	c.do("connect", func() error {
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(c.fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere)); errno != 0 {
+			return errno
+		}
+		return nil
+	})
 }
 
 // RestoreInto is Restore with a socket that is already made, which it closes if it fails. The calling thread need be in
@@ -84,7 +98,14 @@ func (s *Socket) Ending() bool { return s.PeerClosed || s.Reset || s.Finished }
 
 func (s *Socket) restore(b Blank, give func([]byte) error) error {
 	c, sized := &calls{fd: b.FD}, !s.fits(b)
-	if s.open(c, b, sized); !s.Connecting {
+	s.open(c, b, sized)
+	if errors.Is(c.err, errOtherPort) {
+		c.err, b.SharesPort, b.isVacated = nil, false, true
+		c.disconnect()
+		c.choose(receiveQueue)
+		s.open(c, b, sized)
+	}
+	if !s.Connecting {
 		s.setHandshake(c)
 		s.fill(c, give)
 	}
@@ -128,11 +149,15 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 	if s.Local.Addr().Is4In6() {
 		family = c.get(unix.SOL_SOCKET, unix.SO_DOMAIN)
 	}
-	if !b.isBound {
-		if s.Local.Addr().Is4In6() && family == unix.AF_INET6 {
-			c.set(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
-		}
-		c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local, family)) })
+	if !b.isVacated && s.Local.Addr().Is4In6() && family == unix.AF_INET6 {
+		c.set(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
+	}
+	sharesPort := b.SharesPort && !s.Connecting // A real handshake must not leave from a wrong port.
+	switch {
+	case !sharesPort:
+		s.bind(c, b, family)
+	case !b.isVacated:
+		s.bindAddress(c, family)
 	}
 	if s.Connecting {
 		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
@@ -143,6 +168,24 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 			c.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, s.Options.ReceiveBuffer/2) // the kernel doubles it
 		}
 	}
+	if sharesPort {
+		s.connectSharing(c, b, family)
+	} else {
+		s.connect(c, family)
+	}
+}
+
+func (s *Socket) bind(c *calls, b Blank, family int) {
+	c.do("bind", func() error {
+		err := unix.Bind(c.fd, sockaddr(s.Local, family))
+		if b.isVacated && errors.Is(err, unix.EINVAL) { // It has kept its port.
+			return nil
+		}
+		return err
+	})
+}
+
+func (s *Socket) connect(c *calls, family int) {
 	c.do("connect", func() error {
 		if err := unix.Connect(c.fd, sockaddr(s.Remote, family)); !errors.Is(err, unix.EINPROGRESS) {
 			return err

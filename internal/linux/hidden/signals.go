@@ -13,3 +13,22 @@ func (t Thread) SentSignals() (all []unix.Signal, _ error) {
 	}
 	return all, w.err
 }
+
+var (
+	signalHandlers         = memberOf("task_struct", "sighand")
+	signalQueue            = memberOf("sighand_struct", "signalfd_wqh.head")
+	waiterLink, waiterTask = memberOf("wait_queue_entry", "entry"), memberOf("wait_queue_entry", "private")
+	watchWaiter, watchSet  = memberOf("eppoll_entry", "wait"), memberOf("eppoll_entry", "base.ep.file")
+)
+
+// SignalSets returns the addresses of the epoll sets that the signals of the thread's process wake. A watch on a signalfd is
+// woken only by those of the process that added it.
+func (t Thread) SignalSets() (all []uint64, _ error) {
+	w := walk{Probe: t.probe}
+	for _, at := range w.list(w.read(t.address, signalHandlers), signalQueue, waiterLink) {
+		if w.read(at, waiterTask) == 0 { // or it is a call that waits
+			all = append(all, w.read(at-w.offset(watchWaiter), watchSet))
+		}
+	}
+	return all, w.err
+}

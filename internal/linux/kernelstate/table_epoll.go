@@ -21,7 +21,8 @@ var watchTable = table{
 		live("event.events", "A one-shot watch clears them when it fires."),
 		carried("rdllink next ovflist_next", "They say that the watch has an event to report."),
 		presence("ws", "It is there for EPOLLWAKEUP."),
-		ignored("ep pwqlist", aMember),
+		carried("pwqlist", "A watch on a signalfd waits for the signals of the process that added it."),
+		ignored("ep", aMember),
 	},
 }
 

@@ -155,6 +155,9 @@ func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) er
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
 		return err
 	}
+	if _, err := t.takeFault(deadline, &regs); err != nil {
+		return err
+	}
 	if err := t.finishTransfer(&regs); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -67,6 +68,13 @@ func (t Thread) vectors(request uintptr, b []byte) (int, error) {
 func SaveThreads(tids []int) (all []Context, err error) {
 	buffer := make([]byte, largestVectors)
 	err = eachStopped(tids, func(d *detour) error {
+		took, err := d.thread.takeFault(time.Now().Add(stopPatience), &d.regs)
+		if took && err == nil { // Its handler blocks more.
+			err = ptraceWith(d.thread, unix.PTRACE_GETSIGMASK, &d.mask)
+		}
+		if err != nil {
+			return err
+		}
 		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
 		err = errors.Join(err, d.leaveCriticalSection(), d.returnToWait())
 		all = append(all, Context{int(d.thread), d.regs, d.mask, bytes.Clone(bytes.TrimRight(buffer[:size], "\x00")), size})

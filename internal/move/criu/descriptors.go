@@ -27,6 +27,8 @@ type descriptors struct {
 	Files    []socketFile `json:"files,omitempty"`
 	Timers   []timer      `json:"timers,omitempty"`
 	Spent    []spentSet   `json:"spent,omitempty"`
+	// Async are the TCP connections with O_ASYNC and data to send. A target of 0.7 passes over them.
+	Async []heldFD `json:"async,omitempty"`
 	// Ports are those of the TCP sockets that CRIU restores.
 	Ports map[uint16]boundPort `json:"ports,omitempty"`
 
@@ -314,6 +316,9 @@ func (s *descriptors) add(fd, process, theirs int) error {
 			return err
 		}
 		s.Loopback = append(s.Loopback, loopbackPorts(fd)...)
+		if mayAwaitRoom(fd) {
+			s.Async = append(s.Async, heldFD{Process: process, FD: theirs})
+		}
 	case unix.SOCK_DGRAM:
 		if err := s.addDatagrams(fd, process, theirs); err != nil {
 			return err
@@ -373,6 +378,17 @@ func checkSendsNoUrgent(view *hiddenView, d descriptor, fd int) error {
 		return errors.New("a connection has urgent data on its way")
 	}
 	return errors.Join(view.err, err)
+}
+
+// mayAwaitRoom reports whether a stream socket's owner may be waiting for the SIGIO that says it has room.
+func mayAwaitRoom(fd int) bool {
+	flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0) // It cannot fail for an open descriptor.
+	if flags&unix.O_ASYNC == 0 {
+		return false
+	}
+	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // The call fails for a socket that has no queue.
+	isTCP, _ := speaksTCP(fd)                        // The other checks meet that failure.
+	return queued > 0 && isTCP
 }
 
 // speaksTCP is false for a raw socket of that protocol, and for one of another family whose protocol has the same number.

@@ -139,3 +139,35 @@ func (d descriptor) pollSignals() (calls []trace.Call, err error) {
 	}
 	return calls, err
 }
+
+// readSignalSets returns each shared epoll set that a process has added a signalfd to, as that process has it. CRIU has any one
+// holder add the watches, and a signalfd's then hears only that holder's signals.
+func readSignalSets(tree Tree, view *hiddenView) (all []heldFD, err error) {
+	for _, p := range tree.still {
+		woken, err := view.of(p.pid).SignalSets()
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range p.descriptors {
+			if d.name == epollName && slices.Contains(woken, view.of(d.pid).File(d.number).Address()) && hasTwin(tree, d) {
+				all = append(all, heldFD{Process: d.process.ownID, FD: d.number})
+			}
+		}
+	}
+	return all, view.err
+}
+
+// renewSignalSets has those processes add the watches again. If several have added to one set, the last hears.
+func renewSignalSets(ids map[int]int, all []heldFD) error {
+	for _, h := range all {
+		set := h.in(ids)
+		calls, err := set.pollSignals()
+		if err == nil && calls != nil {
+			err = trace.Batch(set.pid, calls)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

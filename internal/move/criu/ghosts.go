@@ -102,13 +102,13 @@ func withGhosts(tree *Tree, all []ghost, notes string, restore func() error) err
 		var dir unix.Stat_t
 		path := g.onMachine(*tree, g.Made)
 		if path != "" {
-			names = append(names, ghostNames{[]byte(path), []byte(g.onMachine(*tree, g.Linked))})
+			names = append(names, ghostNames{Made: []byte(path), Linked: []byte(g.onMachine(*tree, g.Linked))})
 		}
 		if path == "" || unix.Stat(filepath.Dir(path), &dir) != nil || dir.Mtim == g.Changed {
 			copied = append(copied, g)
 		}
 	}
-	forget, err := noteGhosts(notes, names)
+	forget, err := noteGhosts(notes, names, true)
 	defer forget()
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/internal/linux/rlimit"
 	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/mover/tcprepair"
 )
 
 // omittedName is the file among a tree's images that holds an omitted.
@@ -39,6 +40,7 @@ type omitted struct {
 	CgroupFiles []string       `json:"cgroup_files,omitempty"`
 	Databases   databases      `json:"databases,omitzero"`
 	Loaders     loaders        `json:"loaders,omitempty"`
+	SignalSets  []heldFD       `json:"signal_sets,omitempty"`
 	LinkNews    []linkNews     `json:"link_news,omitempty"`
 	Vectors     []vectorSum    `json:"vectors,omitempty"` // which a target only compares
 	WatchGap    *watchGap      `json:"watch_gap,omitempty"`
@@ -54,7 +56,7 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [20]error
+	var errs [21]error
 	gap, err := beginWatchGap(tree)
 	if err != nil {
 		return err
@@ -81,6 +83,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Readers, errs[17] = readWaitingReaders(tree)
 	o.LeftBytes, errs[18] = readLeftBytes(tree)
 	o.Loaders, errs[19] = readLoaders(tree)
+	o.SignalSets, errs[20] = readSignalSets(tree, view)
 	o.Stops, o.Continued = tree.brake.stops(), tree.brake.continued(tree)
 	return errors.Join(errs[:]...)
 }
@@ -205,7 +208,7 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		}
 	}
 	for process, descriptors := range lacking {
-		if err := reconnect(ids[process], descriptors); err != nil {
+		if err := reconnect(ids[process], descriptors, o.Ports); err != nil {
 			return fmt.Errorf("restore the connections: %w", err)
 		}
 	}
@@ -230,6 +233,11 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	if err := checkVectorSums(&hiddenView{tree: tree}, o.Vectors); err != nil {
 		return err
 	}
+	for _, h := range o.Async {
+		if err := h.in(ids).borrow(tcprepair.AwaitRoom); err != nil {
+			return fmt.Errorf("restore a connection with O_ASYNC: %w", err)
+		}
+	}
 	if len(o.Ghosts)+len(o.Files) > 0 {
 		if err := dropEvents(tree); err != nil {
 			return err
@@ -239,6 +247,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		if err := set.collect(ids[set.Process]); err != nil {
 			return fmt.Errorf("restore an epoll set: %w", err)
 		}
+	}
+	if err := renewSignalSets(ids, o.SignalSets); err != nil {
+		return fmt.Errorf("restore a watch on a signalfd: %w", err)
 	}
 	return nil
 }

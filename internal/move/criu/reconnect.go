@@ -26,6 +26,8 @@ type reopening struct {
 	socket        *tcprepair.Socket
 	options       []option
 	watches       []trace.Call
+	// sharesPort is that of a [tcprepair.Blank].
+	sharesPort bool
 }
 
 // readConnections returns them by their processes' own ids.
@@ -99,8 +101,9 @@ func reopen(pid int, lacking []reopening) error {
 	return trace.Batch(pid, openingCalls(lacking, has))
 }
 
-// reconnect follows reopen.
-func reconnect(pid int, lacking []reopening) error {
+// reconnect follows reopen. bound has the ports that CRIU's sockets have, such as listeners'. Any other may be shared, which does
+// no harm to one that the program had bound.
+func reconnect(pid int, lacking []reopening, bound map[uint16]boundPort) error {
 	stamp.At("target: sockets opened")
 	process, err := openPidfd(pid)
 	if err != nil {
@@ -115,6 +118,8 @@ func reconnect(pid int, lacking []reopening) error {
 		if err != nil {
 			return err
 		}
+		_, isBound := bound[o.socket.Local.Port()]
+		o.sharesPort = !isBound
 		return o.connect(fd)
 	})
 }
@@ -124,7 +129,9 @@ func (o *reopening) connect(fd int) error {
 	blank, err := tcprepair.BlankOf(fd)
 	if err != nil {
 		return err
-	} else if err := o.socket.RestoreInto(blank); err != nil {
+	}
+	blank.SharesPort = o.sharesPort
+	if err := o.socket.RestoreInto(blank); err != nil {
 		return err
 	}
 	return errors.Join(giveOptions(fd, o.options), unix.Close(fd))

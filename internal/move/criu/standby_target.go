@@ -77,7 +77,7 @@ func (p *Pipeline) launchStandbys(ctx context.Context, openings []opening) error
 	for i, tree := range p.trees {
 		a := &standbyArrival{workload: host.standbyTarget(tree), in: newRelay(), ended: make(chan struct{})}
 		p.arrivals = append(p.arrivals, a)
-		go a.build(engine)
+		go a.build(engine, func(paths []string) (func(bool), error) { return notePassingNames(p.GhostNotes, tree, paths) })
 		jobs.Go(func() error {
 			if err := a.receiveRounds(&openings[i].engine); err != nil {
 				return err
@@ -92,7 +92,7 @@ func (p *Pipeline) launchStandbys(ctx context.Context, openings []opening) error
 	return jobs.Wait()
 }
 
-func (a *standbyArrival) build(engine *standby.Engine) {
+func (a *standbyArrival) build(engine *standby.Engine, noteNames func([]string) (func(bool), error)) {
 	defer close(a.ended)
 	a.standby, a.failure = engine.Receive(a.in, standby.TargetOptions{
 		Launch: func(id standby.Identity) (_ int, err error) {
@@ -103,6 +103,7 @@ func (a *standbyArrival) build(engine *standby.Engine) {
 			a.pending.Wait()
 			return a.unapplied
 		},
+		NoteNames: noteNames,
 	})
 }
 

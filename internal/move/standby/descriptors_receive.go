@@ -101,12 +101,8 @@ func (k *descriptorReceiver) close(t *Standby, all []int) error {
 
 func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 	k.table.expect(all)
-	for i := range all {
-		if file, isPrepared := all[i].File.(preparedFile); isPrepared {
-			if err := file.prepare(t, &all[i]); err != nil {
-				return err
-			}
-		}
+	if err := prepareFiles(t, all); err != nil {
+		return err
 	}
 	caller := t.pid
 	for i := range all {
@@ -121,6 +117,22 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 		t.changed[d.FD] = true
 	}
 	return t.stub.run(caller)
+}
+
+func prepareFiles(t *Standby, all []descriptor) (err error) {
+	forget, err := t.notePassingNames(all)
+	if err != nil {
+		return err
+	}
+	defer func() { forget(err != nil) }()
+	for i := range all {
+		if file, isPrepared := all[i].File.(preparedFile); isPrepared {
+			if err := file.prepare(t, &all[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // openNow makes a descriptor ahead of the others, and returns once that has been done.

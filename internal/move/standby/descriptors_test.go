@@ -51,6 +51,8 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "reopened-streams", user: root},
 		{kind: "nameless-files", user: nobody},
 		{kind: "shared-with-a-child", user: nobody},
+		{kind: "childs-signal-watch", user: nobody},
+		{kind: "reserved-room", user: nobody},
 		{kind: "file-watches", user: nobody},
 		{kind: "own-connections", user: nobody},
 		{kind: "route-watcher", user: nobody},

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
+	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/move/part/precopy"
 )
 
@@ -29,6 +30,8 @@ type namelessFile struct {
 	Attributes attributes
 	// Contents is for a target of 0.7. Any other gets them as a [streamedFile].
 	Contents []extent
+	// Reserved is the room that fallocate has set aside, as package files gives it. A target of 0.7 passes over it.
+	Reserved []byte
 	// Object takes the place of the contents for a mapped memfd.
 	Object sharedObject
 
@@ -127,6 +130,9 @@ func (f *namelessFile) readContents(link string, isStreamed bool) error {
 	if f.Object.Memfd.Exists {
 		return checkNoWriteSeal(f.Opening.Path, f.Seals)
 	}
+	if f.Reserved, err = files.ReservedRoom(file); err != nil {
+		return err
+	}
 	for end, total := int64(0), int64(0); ; {
 		start, err := file.Seek(end, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
@@ -153,6 +159,23 @@ func (f *namelessFile) readContents(link string, isStreamed bool) error {
 	}
 }
 
+// needsName reports whether the file must have a name for a moment.
+func (f *namelessFile) needsName(d *descriptor) bool { return !f.IsMemfd && d.Flags&madeNameless == 0 }
+
+// notePassingNames tells the caller of the names that some descriptors' files are about to have.
+func (t *Standby) notePassingNames(all []descriptor) (forget func(failed bool), _ error) {
+	var paths []string
+	for i := range all {
+		if f, isNameless := all[i].File.(*namelessFile); isNameless && f.needsName(&all[i]) {
+			paths = append(paths, f.Opening.Path)
+		}
+	}
+	if paths == nil || t.options.NoteNames == nil {
+		return func(bool) {}, nil
+	}
+	return t.options.NoteNames(paths)
+}
+
 // prepare makes a deleted file under its old name, and removes that at once.
 func (f *namelessFile) prepare(t *Standby, d *descriptor) (err error) {
 	coming := t.descriptors.table.coming
@@ -168,7 +191,7 @@ func (f *namelessFile) prepare(t *Standby, d *descriptor) (err error) {
 		}
 		return t.openNow(d)
 	}
-	if f.IsMemfd || d.Flags&madeNameless != 0 {
+	if !f.needsName(d) {
 		return nil
 	}
 	return t.changeDirectoryOf(f.Opening.Path, func(dir string) error {
@@ -192,7 +215,7 @@ func (f *namelessFile) open(table *descriptorTable, d *descriptor) int {
 	case d.Flags&madeNameless != 0:
 		return table.create(unix.SYS_OPEN, s.place([]byte(filepath.Dir(path))), d.Flags|number(!f.IsLinkable)*unix.O_EXCL, private)
 	}
-	return table.create(unix.SYS_OPEN, s.place([]byte(path)), d.Flags|unix.O_CREAT|unix.O_EXCL, private)
+	return table.create(unix.SYS_OPEN, s.place([]byte(path)), d.Flags|unix.O_CREAT|unix.O_EXCL, private|unix.S_ISVTX) // See NoteNames.
 }
 
 func (f *namelessFile) fill(t *Standby, d *descriptor) error {
@@ -219,6 +242,9 @@ func (f *namelessFile) complete(t *Standby, d *descriptor) (err error) {
 		if _, err := file.WriteAt(e.Data, e.Offset); err != nil {
 			return err
 		}
+	}
+	if err := files.Reserve(file, f.Reserved); err != nil {
+		return err
 	}
 	if err := f.Attributes.set(link); err != nil || f.Seals == 0 {
 		return err

@@ -36,6 +36,8 @@ type connectionRecord struct {
 	MaxWindow    uint64 `kernel:"private_data>socket:sk>tcp_sock:max_window"`
 	OwnWindow    uint64 `kernel:"private_data>socket:sk>tcp_sock:rcv_wnd"`
 	WindowFrom   uint64 `kernel:"private_data>socket:sk>tcp_sock:rcv_wup"`
+	// PortReuse is -1 while only connect has given the port out.
+	PortReuse uint64 `kernel:"private_data>socket:sk>inet_connection_sock:icsk_bind_hash.fastreuse"`
 }
 
 // isPlain reports whether the record says all about a connection but its unread data.
@@ -59,6 +61,8 @@ type connection struct {
 	ShutForReading, EndWasRead bool
 	// ResetWasRead says that the program has been told of a reset.
 	ResetWasRead bool
+	// SharesPort is that of a [tcprepair.Blank]. A target of 0.7 passes over it, and binds the port.
+	SharesPort bool
 
 	// isPlain is known only at the source.
 	isPlain bool
@@ -97,6 +101,7 @@ func (c *connection) readState(s *Source, r *fileRecord) (err error) {
 	const shutForReading = 1
 	socket := &r.Socket
 	c.Family, c.Options, c.isPlain = int(socket.Family), append(c.Options, socket.passingOptions()...), socket.isPlain()
+	c.SharesPort = int8(socket.Connection.PortReuse) < 0
 	state := describeConnection(socket, s.packetClock)
 	switch {
 	case !s.frozen:
@@ -253,6 +258,7 @@ func (c *connection) restore(t *Standby, fd int, prepare func(fd int) (tcprepair
 	if err != nil {
 		return err
 	}
+	blank.SharesPort = c.SharesPort
 	switch {
 	case state.Connecting:
 		err = c.startConnecting(&state, blank)
@@ -313,4 +319,16 @@ func (t *Standby) silence(fd int) error {
 	return borrow(t.pidfd, fd, func(own int) error {
 		return os.NewSyscallError("setsockopt", unix.SetsockoptInt(own, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON))
 	})
+}
+
+// awaitRoom follows the comparison, which a signal would spoil.
+func (t *Standby) awaitRoom() error {
+	for _, d := range t.descriptors.message.Descriptors {
+		if _, isConnection := d.File.(*connection); isConnection && d.Flags&unix.O_ASYNC != 0 {
+			if err := borrow(t.pidfd, d.FD, tcprepair.AwaitRoom); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -30,6 +30,7 @@ type (
 	TargetOptions struct {
 		Launch     func(Identity) (int, error)
 		AwaitFiles func() error
+		NoteNames  func([]string) (func(bool), error)
 	}
 )
 

@@ -57,6 +57,13 @@ func (holderKind) sendAll(tree *SourceTree) error {
 	for _, s := range live { // A given stream cannot be made, so its holder comes first.
 		tree.holders.add(s, func(f *kernelstate.File) bool { return s.observation.keeps(f.FD) })
 	}
+	for i := 0; i < len(live) && tree.frozen; i++ { // A set's watches on signalfds hear the signals of its maker.
+		sets, err := tree.engine.probe.ThreadAt(live[i].process.Address).SignalSets()
+		if err != nil {
+			return err
+		}
+		tree.holders.add(live[i], func(f *kernelstate.File) bool { return slices.Contains(sets, f.Address) })
+	}
 	for _, s := range live {
 		tree.holders.add(s, func(*kernelstate.File) bool { return true })
 	}

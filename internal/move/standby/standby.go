@@ -33,6 +33,9 @@ type TargetOptions struct {
 	Launch Launcher
 	// AwaitFiles returns once the task's files are as they were at its freeze. It is nil if they always are.
 	AwaitFiles func() error
+	// NoteNames, unless it is nil, is given the paths under which deleted files are about to be made, and at once removed. If the
+	// caller dies meanwhile, one may be left: an empty regular file with the sticky bit. forget follows unless it fails.
+	NoteNames func(paths []string) (forget func(failed bool), _ error)
 }
 
 // A Standby is the stopped copy of one process.

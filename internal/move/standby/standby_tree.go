@@ -268,6 +268,11 @@ func (tree *StandbyTree) PIDs() map[int]int {
 
 // Release lets the standbys run. Exactly one call of Release or Discard must follow Receive.
 func (tree *StandbyTree) Release() error {
+	for _, t := range tree.all {
+		if err := t.awaitRoom(); err != nil {
+			return errors.Join(err, tree.Discard())
+		}
+	}
 	tree.decision <- true
 	return <-tree.outcome
 }

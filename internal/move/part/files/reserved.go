@@ -191,3 +191,29 @@ func (c *copied) sendReleased(released extents, put func(message)) {
 		}
 	}
 }
+
+// ReservedRoom returns that of a file which no Sender takes, for [Reserve]. It moves the file's offset.
+func ReservedRoom(f *os.File) ([]byte, error) {
+	s, err := fstat(f)
+	if err != nil || s.stored == 0 {
+		return nil, err
+	}
+	var data extents
+	if err := extentsOf(f, s.size, nil, func(some []extent) error {
+		data = data.withPages(some)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	room, err := reservedIn(f, s, data, inMemory(fdPath(int(f.Fd()))))
+	return room.pack(), err
+}
+
+// Reserve gives a copy the room that [ReservedRoom] has found.
+func Reserve(f *os.File, room []byte) error {
+	wanted, err := unpackExtents(room)
+	if err != nil {
+		return err
+	}
+	return reserve(f, wanted)
+}

@@ -679,6 +679,40 @@ static void shared_with_a_child(void) {
 	}
 }
 
+// The set is the parent's too, but only the child's signals wake the watch that the child has added.
+static void childs_signal_watch(void) {
+	sigset_t set = only(SIGHUP);
+	int loop = epoll_create1(0), signals = signalfd(-1, &set, SFD_NONBLOCK), pair[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair));
+	if (!fork()) {
+		struct epoll_event event = {EPOLLIN};
+		sigprocmask(SIG_BLOCK, &set, 0);
+		epoll_ctl(loop, EPOLL_CTL_ADD, signals, &event);
+		for (put(pair[1], "ready"); gives(pair[1], "go"); read(signals, &(struct signalfd_siginfo){}, sizeof(struct signalfd_siginfo))) {
+			epoll_wait(loop, &event, 1, 0); // which takes the watch off the set's list of those that may be ready
+			kill(getpid(), SIGHUP);
+			put(pair[1], epoll_wait(loop, &event, 1, 0) == 1 ? "heard" : "deaf");
+		}
+		_exit(1);
+	}
+	CHECK(gives(pair[0], "ready"));
+	FOR_EACH_QUESTION {
+		put(pair[0], "go");
+		CHECK(gives(pair[0], "heard"));
+	}
+}
+
+static void reserved_room(void) {
+	struct stat status;
+	int deleted = open("/mnt/scratch", O_CREAT | O_RDWR, 0600), memory = memfd_create("scratch", 0);
+	CHECK(!unlink("/mnt/scratch") && !posix_fallocate(deleted, 0, 1 << 20) && !fallocate(memory, FALLOC_FL_KEEP_SIZE, 1 << 20, 1 << 20));
+	put(deleted, "data");
+	FOR_EACH_QUESTION {
+		CHECK(!fstat(deleted, &status) && status.st_blocks * 512 >= 1 << 20 && status.st_size == 1 << 20);
+		CHECK(!fstat(memory, &status) && status.st_blocks * 512 >= 1 << 20 && status.st_size == 0);
+	}
+}
+
 int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
@@ -713,6 +747,8 @@ int main(int argc, char **argv) {
 	KIND(file_ring);
 	KIND(fifo_between_readers);
 	KIND(overfull_pipe);
+	KIND(childs_signal_watch);
+	KIND(reserved_room);
 	KIND(daemons_streams);
 	KIND(removed_semaphores);
 	KIND(spent_watch_on_a_listener);
