@@ -118,6 +118,8 @@ var checks = []check{
 		}
 		return checkOwnConnections()
 	}},
+	// It follows the checks that know such state by name, and so have better words for it.
+	{at: beforeCRIU | dumping, tree: ofContainer(checkNothingUndeclared)},
 	{at: dumping, network: (*Pipeline).checkSettings},
 	{at: held, tree: checkWatchesBeforeDump},
 }

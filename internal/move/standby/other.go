@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+
+	"perch.example/perch/internal/linux/kernelstate"
 )
 
 // This file lets callers build for other processors. Open fails there, so nothing else in it is ever called.
@@ -25,6 +27,7 @@ type (
 		Contained, Alone bool
 		Company          *Company
 		CarriesSegments  bool
+		StreamsContents  bool
 		BeforeRepair     func() error
 	}
 	TargetOptions struct {
@@ -37,6 +40,9 @@ type (
 func Open() (*Engine, error) { return nil, errProcessor }
 
 func (*Engine) Check(int, SourceOptions) error { return errProcessor }
+func (*Engine) LastingObstacles(int, func(kernelstate.Difference) bool) ([]kernelstate.Difference, error) {
+	return nil, errProcessor
+}
 func (*Engine) NewSource(int, io.Writer, SourceOptions) (*SourceTree, error) {
 	return nil, errProcessor
 }

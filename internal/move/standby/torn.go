@@ -34,9 +34,15 @@ func lastingFailure(frozen bool, look func() error) error {
 
 // refuseLasting returns the refusal for the obstacles that every look has found, or the first failure of a look.
 func refuseLasting(frozen bool, look func() ([]kernelstate.Difference, error)) error {
-	var lasting []kernelstate.Difference
-	var failure error
-	refusal := lastingFailure(frozen, func() error {
+	lasting, err := findLasting(frozen, look)
+	if err != nil {
+		return refuse("%v", err)
+	}
+	return refuseDifferences(lasting)
+}
+
+func findLasting(frozen bool, look func() ([]kernelstate.Difference, error)) (lasting []kernelstate.Difference, failure error) {
+	_ = lastingFailure(frozen, func() error { // The results say all.
 		var found []kernelstate.Difference
 		if found, failure = look(); failure != nil {
 			return nil
@@ -47,9 +53,18 @@ func refuseLasting(frozen bool, look func() ([]kernelstate.Difference, error)) e
 		return refuseDifferences(lasting)
 	})
 	if failure != nil {
-		return refuse("%v", failure)
+		return nil, failure
 	}
-	return refusal
+	return lasting, nil
+}
+
+// LastingObstacles returns some of those that the witness finds in a process, which may be running. It changes nothing.
+func (e *Engine) LastingObstacles(pid int, wanted func(kernelstate.Difference) bool) ([]kernelstate.Difference, error) {
+	var snapshot kernelstate.Snapshot
+	return findLasting(false, func() ([]kernelstate.Difference, error) {
+		err := e.states.Take(pid, &snapshot, kernelstate.Options{Contained: true})
+		return slices.DeleteFunc(slices.Clone(snapshot.Obstacles()), func(d kernelstate.Difference) bool { return !wanted(d) }), err
+	})
 }
 
 // endsAtStop is true of an obstacle that only a running process has. A thread that waits for a futex has the members named here.
