@@ -129,8 +129,9 @@ On the simulated clock of `TestAStarvedHostDoesNotCollapse`, a caller, a server 
 
 ## What is left
 
-- **A hot server's move still misses the 2 s.** It had 2,000 connections at 80%, and a freeze of about 1 s. The last request that was due before the commit was answered 2.3 to 5.0 s after it in six runs,
-  against 2.6 to 13.8 s in four of 0.7. In the one run that was examined, the backlog had gone after 1.6 s, and 31 requests then came in small groups, as if by TCP's timers.
+- **A hot server's move still misses the 2 s.** It had 2,000 connections at 80%, and a freeze of about 1 s. The last request that was due before the commit was answered 2.3 to 5.0 s after it in four runs,
+  against 2.6 and 4.1 s with 0.7, so there is no gain. When the mover shared the agent's quota, it was 2.4 and 2.6 s against 9.1 and 13.8.
+  In the one run that was examined, the backlog had gone after 1.6 s, and 31 requests then came in small groups, as if by TCP's timers.
 - **At a tenth of a core,** some requests wait for the whole starvation. We suspect windows that timeouts have closed, and did not confirm that.
 - **A turn's receipts are not in the host's order of arrival,** as `path/latehosts.go` assumes. In the starved server's run, its peers repaired 8 packets for each 100 requests, against 2 with 0.7.
 - **Go streams are unchanged.** They pool by host already. A starved host with many quiet tasks, in the place of one busy one, was not measured.
