@@ -175,6 +175,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
 - [A queued drain was judged by other rules than a new one](bugs/queued-drain-had-other-rules.md)
 - [A quiet watch fell out of range, or stayed silent for ever](bugs/quiet-watch-falls-out-of-range.md)
+- [A rack's new deadline skipped a host that another drain had](bugs/racks-new-deadline-skips-a-host-that-another-drain-has.md)
 - [Datagrams that a full socket dropped were not counted](bugs/receive-overflow-uncounted.md)
 - [Final refusals that the log never saw, and calls without a term](bugs/refusals-that-the-log-never-saw.md)
 - [A refused `host off` took effect when it was repeated](bugs/refused-host-off-takes-effect-later.md)
@@ -648,6 +649,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [The end of a census takes three times the state's memory](bugs/census-triples-memory.md)
 - [A drain began all its checkpoints at once, and none finished](bugs/checkpoints-pile-up.md)
 - [On a starved host, two ends that both wrote before reading hung](bugs/congested-writers-deadlock.md)
+- [A deadline stopped only 64 containers at once](bugs/deadline-stops-only-64-containers-at-once.md)
 - [A restarted agent called `resume` for every task at once](bugs/endings-for-a-whole-host-at-once.md)
 - [Excluded racks held the log's thread for seconds](bugs/excluded-racks-stall-the-store.md)
 - [A failed Conn outgrew its limit](bugs/failed-conn-outgrows-its-limit.md)
@@ -828,4 +830,5 @@ These entries have no line in the list of labels.
 - [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
 - [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
 - [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
+- [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
 - [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)

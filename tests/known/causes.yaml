@@ -137,6 +137,7 @@ deadline-dropped-a-spread: timer
 deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
 deadline-stands-still-without-a-leader: timer
+deadline-stops-only-64-containers-at-once: limit
 deadline-waited-for-a-spread: timer
 deadline-waits-twice-for-a-hung-target: missed-case
 del-before-the-agent-leaves-the-task: guess
@@ -478,6 +479,7 @@ pull-syncs-every-file-system: guess
 queued-drain-had-other-rules: missed-case
 quick-restores: lost-history
 quiet-watch-falls-out-of-range: missed-case
+racks-new-deadline-skips-a-host-that-another-drain-has: missed-case
 reachable-host-is-called-unreachable: guess
 reader-exhausts-the-leader: limit
 receive-overflow-uncounted: missed-case

@@ -317,6 +317,12 @@ bugs:
     text: >-
       A source that cannot read a program's volume blames each target in turn, so `perch status` names sound hosts as failing.
     scripts: [sources-bad-disk-is-blamed-on-every-target]
+  - name: woken-gateway-repeats-a-request
+    kind: wrong answer
+    text: >-
+      If one of several gateways stalls and wakes, an outside server that has sent SYN cookies can read a request twice, on a connection that another gateway opened. Give the server a backlog that fits its bursts.
+    tests:
+      - {package: internal/agent, name: TestAGatewayThatHasStalledSendsNoAcknowledgedSegment}
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -723,16 +729,12 @@ bugs:
     text: >-
       After a move, the files in a pod's memory `emptyDir` no longer count against its limit.
     scripts: [pod-move-uncharges-a-memory-emptydir]
-  - name: deadline-stops-only-64-containers-at-once
+  - name: move-loses-a-cookies-window-scale
     kind: other promise
     text: >-
-      A host's cold moves go in waves of 64, and a deadline allows for only one wave. Give a host with more tasks an earlier deadline.
-    scripts: [deadline-stops-only-64-containers-at-once]
-  - name: racks-new-deadline-skips-a-host-that-another-drain-has
-    kind: other promise
-    text: >-
-      A deadline that is added to a rack's drain misses any host that an earlier drain is emptying. Update that drain too.
-    scripts: [racks-new-deadline-skips-a-host-that-another-drain-has]
+      If a client moves before it has sent data on a connection that its server answered with a SYN cookie, the connection can crawl. No byte is wrong. Give the server a backlog that fits its bursts.
+    tests:
+      - {package: internal/net/tcpstate, name: TestAClientThatMovesBeforeItSendsKeepsItsWindowScale}
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]

@@ -202,3 +202,25 @@ func TestAColdMoveAvoidsTheHostAtWhichTimeRanOut(t *testing.T) {
 		t.Errorf("the drain took %v", took)
 	}
 }
+
+func TestAllOfAHostsColdMovesRunSideBySide(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.freeze = 5 * time.Second
+	r.create(200, "h0")
+	r.allowCold()
+	if took := r.drain(state.StartDrain{Deadline: 6 * time.Second}).finish(200); took > 6*time.Second {
+		t.Errorf("the drain took %v", took)
+	}
+}
+
+func TestADeadlineThatWouldMissAHostIsRefused(t *testing.T) {
+	r := newRig(t, 4, 2)
+	r.freeze = time.Hour
+	r.create(1, "h0")
+	r.create(1, "h1")
+	own, whole := r.drainOf(state.StartDrain{Selection: hosts("h0")}), r.drain(state.StartDrain{})
+	update := state.UpdateDrain{ID: r.m.Drain(whole.key).ID(), Deadline: new(time.Minute)}
+	r.await(r.ask(&update), state.Refused)
+	own.update(update)
+	whole.update(update)
+}

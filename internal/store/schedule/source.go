@@ -36,7 +36,7 @@ func (h *Host) roomWith(open int, answers bool) int {
 	case !answers:
 		return 0
 	case h.Hurried:
-		wanted = MovesPerHost
+		return state.MaxHostMoves - open // Each wave of cold moves would cost another stop timeout.
 	case open == 0: // so no report is due
 		wanted = max(wanted, 1)
 	}

@@ -334,6 +334,13 @@ func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool
 			return refuse(m.byLocator[t.Locator])
 		}
 	}
+	hurries := op.Deadline != nil && *op.Deadline > 0
+	for _, id := range d.Hosts { // as for a new drain, since that host would miss the deadline unnoticed
+		h := m.Host(id)
+		if m.edition >= edition6 && waitsAt(h) && (hurries && !h.MovedBy().hasDeadline() || op.AllowCold && !h.MovedBy().AllowsCold()) {
+			return refuse(h)
+		}
+	}
 	var waiting *Host
 	for _, id := range d.Hosts {
 		if h := m.Host(id); waitsAt(h) {
