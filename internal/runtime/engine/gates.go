@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"perch.example/perch/client"
 	"perch.example/perch/internal/runtime/engine/podman"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
@@ -22,6 +23,8 @@ const (
 	frozenGateTimeout = time.Second
 	// holdLapse is far above the usual time from the end of a copy to its freeze, and below a health check's usual timeout.
 	holdLapse = 2 * time.Second
+	// lostPoll is longer than nearly all freezes, which therefore ask the store nothing.
+	lostPoll = time.Second
 	// execTimeout is how long a freeze waits for a health check, or any other exec, to end.
 	execTimeout = 2 * time.Second
 )
@@ -123,6 +126,14 @@ func (h *commandHold) makeFirm() {
 	h.firm = true
 }
 
+func (h *commandHold) end() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.firm = true
+	h.release()
+}
+
+// release needs the lock.
 func (h *commandHold) release() {
 	if h.copies != nil {
 		_ = h.copies.Close()
@@ -143,15 +154,34 @@ func (m *Mover) confirmHold(ctx context.Context, t mover.Task) error {
 	if err := h.take(ctx); err != nil {
 		return mover.Untouched(err)
 	}
+	if h.note.Engine() == transit.Podman {
+		go m.releaseCopiesIfLost(t, h)
+	}
 	return nil
+}
+
+// releaseCopiesIfLost returns at the move's outcome. A source that keeps a lost task's checkpoint hears of none, and its lease
+// would hold up `podman inspect` too. Its gates stay closed, so that no failed health check can kill the checkpoint.
+func (m *Mover) releaseCopiesIfLost(t mover.Task, h *commandHold) {
+	for {
+		time.Sleep(lostPoll)
+		if current, _ := m.commandHolds.Load(t.Token); current != h {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), gateTimeout)
+		task, err := m.Store.GetTask(ctx, t.ID)
+		cancel()
+		if err == nil && task.State == client.TaskLost {
+			h.end()
+			return
+		}
+	}
 }
 
 // endHold follows the move's outcome, whose note has opened the gates.
 func (m *Mover) endHold(t mover.Task) {
 	if found, has := m.commandHolds.LoadAndDelete(t.Token); has {
-		h := found.(*commandHold)
-		h.makeFirm()
-		h.release()
+		found.(*commandHold).end()
 	}
 }
 
@@ -164,7 +194,7 @@ func awaitExecs(ctx context.Context, n *transit.Note) {
 
 // seal comes before a copy that runs on another machine is let go, after which `podman cp` could write to its files.
 func (m *Mover) seal(t mover.Task, n *transit.Note) {
-	if t.Fate != mover.Moved || n.Engine() != transit.Podman {
+	if t.Fate != mover.Moved || !n.MaySeal {
 		return
 	}
 	if err := podman.Seal(n); err != nil { // which is no reason to keep the copy

@@ -22,6 +22,7 @@ import (
 	"perch.example/perch/internal/runtime/engine/podman"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/task/records"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -211,6 +212,7 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 	if n.StopTimeout = facts.StopTimeout; earlier != nil {
 		n.Namespace = earlier.Namespace
 	}
+	n.MaySeal = n.Engine() == transit.Podman && version.Number(t.Version) >= version.V8
 	spareAll(n, true)
 	if err := m.notes.Save(n); err != nil {
 		return p, err
@@ -239,7 +241,7 @@ func (m *Mover) checkpointCold(ctx context.Context, t mover.Task, state io.Write
 		return err
 	}
 	n, err := m.notes.Get(t.Token)
-	if n == nil || n.Engine() != transit.Podman {
+	if n == nil || !n.MaySeal {
 		return err
 	}
 	return patiently(ctx, enginePatience, func(context.Context) error { return podman.SealStopped(n, stopped) })
@@ -434,7 +436,7 @@ func (m *Mover) removeSoon(ctx context.Context, n *transit.Note) {
 
 // endMove notes a move's outcome. That lets go any client that waits to delete a container which the move has stopped.
 func (m *Mover) endMove(ctx context.Context, n *transit.Note, next transit.Stage) error {
-	if n.Stage == transit.Leaving && n.Cold && n.Engine() == transit.Podman && next != transit.Gone {
+	if n.Stage == transit.Leaving && n.Cold && n.MaySeal && next != transit.Gone {
 		if err := podman.Unseal(n); err != nil {
 			m.Logger.Error("cannot make stopped containers' files writable again", "task", n.Task, "err", err)
 		}

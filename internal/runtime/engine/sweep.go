@@ -228,6 +228,7 @@ func stillStopping(n *transit.Note) bool {
 }
 
 func (m *Mover) settle(ctx context.Context, engine Engine, n *transit.Note) error {
+	_ = eachRecord(n, (*wrapper.Record).OpenGate) // or else each later call reads the machine's notes, and finds it open
 	if err := errors.Join(m.startOwed(ctx, engine, n), engine.Settle(ctx, n)); err != nil {
 		return err
 	} else if n.Namespace == "" {

@@ -121,6 +121,8 @@ type Note struct {
 	Agent       addr.Locator  `json:"agent,omitzero"`
 	Cold        bool          `json:"cold,omitempty"`
 	StopTimeout time.Duration `json:"stopTimeout,omitempty"`
+	// MaySeal says that a leaving copy's files may be made read-only. Only release 0.8 undoes that, so it needs that cluster version.
+	MaySeal bool `json:"maySeal,omitempty"`
 
 	// Containers has the one that the network plugin is called for first.
 	Containers []Container `json:"containers"`
