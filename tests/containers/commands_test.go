@@ -120,8 +120,8 @@ func (s *site) cancelMove(id addr.ID) {
 }
 
 func TestCommandsDuringTheCopy(t *testing.T) {
-	s := newPodmanSite(t, withKillableMovers)
-	id := s.a.podmanRun("--stop-signal", "WINCH") // which the container ignores
+	s := newPodmanSite(t, withKillableMovers, withStandbysOfTrees) // Only a standby has a step during the copy.
+	id := s.a.podmanRun("--stop-signal", "WINCH")                  // which the container ignores
 	sh := s.dial(id, 7)
 	during := func(command func()) error {
 		created, release := s.b.holdAt("target: created")
