@@ -19,6 +19,7 @@ At each stop the tracer reads the registers, as it did already. If they show a p
 One `PTRACE_SETREGS` makes the change, so a tracer that dies leaves either the short count or the whole call. A later stop that cuts the finisher's own call folds the counts back into the program's registers, and begins afresh.
 
 It covers `write`, `writev`, `send`, `sendto` and `sendmsg` to a pipe, terminal or stream socket, `sendfile` to a socket or file, `recv`, `recvfrom` and `recvmsg` with `MSG_WAITALL`, `getrandom`, and reads of `/dev/zero` and `/dev/urandom`.
+It also covers `pwritev2` and the other calls with an offset, which it finishes in their plain forms if seccomp allows those, and `sendmsg` and `recvmsg` with control data on TCP. A cut `MSG_PEEK` has consumed nothing, so it is simply made again.
 `splice` and `copy_file_range` return short counts without any stop, so their callers loop.
 
 | Question | Answer |
@@ -40,12 +41,16 @@ It covers `write`, `writev`, `send`, `sendto` and `sendmsg` to a pipe, terminal 
 These lose the rest, and are listed as `move-can-still-cut-a-transfer-short`:
 
 - **A mover that is killed between its stop of a thread and its look at it.** Nothing can be put in a thread's way without stopping it first. CRIU's freeze has no such gap, since `SIGSTOP` outlasts the mover, and the next one looks. Nor is a thread looked at that gets no processor for 10 s.
-- **Rare forms:** `recvmsg` with room for control data, whose size the kernel has overwritten by then; `sendmsg` with control data to TCP; `pwritev2`; and flags such as `MSG_PEEK` and `MSG_ZEROCOPY`.
+- **`recvmsg` with `MSG_WAITALL` and room for control data**, on a Unix socket or once such data has come. The kernel has overwritten the size of that room, and a call without it would drop the descriptors that come later.
+- **`MSG_ZEROCOPY`, `MSG_OOB`, `RWF_NOSIGNAL`, and a peek with `SO_PEEK_OFF`.** A second call with one of the first two would give a second notice or mark. Without `MSG_ZEROCOPY`, the first notice could free the buffer while the rest is still read from it. The last two were not tried.
 - Processors other than x86-64, and a vDSO with under 512 bytes to spare after its code.
+
+A standby's freeze and the throttle could stop by `SIGSTOP` too, which would close the first gap. That is left to try. Its price is that each parent hears of every stop, and that a killed mover leaves a throttled task stopped.
 
 These differ from a call that was never stopped:
 
 - A socket's timeout begins again at the stop.
+- Control data for TCP is given again with the rest, so a program that asks for a timestamp gets up to three.
 - A Unix socket that is shut down in only one direction does not wake `ppoll`, so its sender waits until the peer reads or closes.
 - A cancellation that arrives in the few instructions between two calls skips the cleanups that rely on unwinding.
 - Unwinders no longer know the vDSO's last function, whose row the gate has taken.

@@ -121,6 +121,14 @@ func (t Thread) finishTransfer(regs *unix.PtraceRegs) error {
 	if err := m.read(regs.Rip-CallSize, instruction[:]); err != nil || instruction != callCode {
 		return err
 	}
+	if cut.isRepeatable {
+		*regs = rewound(*regs)
+		regs.Orig_rax = ^uint64(0) // It is in no call now, so the next stop takes Rax for no count.
+		return t.SetRegisters(regs)
+	}
+	if cut.Number != regs.Orig_rax && !t.mayCall(cut.Call, regs.Rip) { // Its filters have allowed only the program's own form.
+		return nil
+	}
 	vdso, err := m.addFinisher()
 	if errors.Is(err, errNoRoom) { // To abort the move would not undo the stop.
 		return nil

@@ -26,8 +26,12 @@ type transfer struct {
 	vectorAt uint64
 	// flags are those of a call that takes only sockets.
 	flags uint64
-	// hasControl says that it has sent control data, which goes with the first byte.
-	hasControl bool
+	// control is the control data that it has sent, as far as that applies to the rest too.
+	control buffer
+	// hasControlRoom says that a receive may take control data, and has had none so far.
+	hasControlRoom bool
+	// isRepeatable says that the call has consumed nothing, so that it can simply be made again.
+	isRepeatable bool
 }
 
 // A buffer is a struct iovec.
@@ -40,12 +44,32 @@ const (
 	// mostBytes is the kernel's MAX_RW_COUNT, at which it ends any transfer.
 	mostBytes = 1<<31 - 4096
 	// plainFlags mean the same for the rest of a transfer as for the whole.
-	plainFlags = unix.MSG_WAITALL | unix.MSG_NOSIGNAL | unix.MSG_MORE | unix.MSG_EOR | unix.MSG_DONTROUTE | unix.MSG_CMSG_CLOEXEC
+	plainFlags = unix.MSG_WAITALL | unix.MSG_NOSIGNAL | unix.MSG_MORE | unix.MSG_EOR | unix.MSG_DONTROUTE | unix.MSG_CMSG_CLOEXEC |
+		unix.MSG_CONFIRM | unix.MSG_TRUNC
+	// fileFlags are those of pwritev2 and preadv2 that mean nothing but for a file on a disk.
+	fileFlags = unix.RWF_HIPRI | unix.RWF_DSYNC | unix.RWF_SYNC | unix.RWF_APPEND | unix.RWF_NOAPPEND
 )
+
+// withoutOffset returns the plain form of a call that takes an offset. The finisher has no room for their arguments, and an offset
+// means nothing to the descriptors that it serves.
+func withoutOffset(c Call) Call {
+	switch {
+	case c.Number == unix.SYS_PREAD64:
+		c.Number = unix.SYS_READ
+	case c.Number == unix.SYS_PWRITE64:
+		c.Number = unix.SYS_WRITE
+	case c.Number == unix.SYS_PREADV, c.Number == unix.SYS_PREADV2 && uint32(c.Args[5])&^fileFlags == 0:
+		c.Number = unix.SYS_READV
+	case c.Number == unix.SYS_PWRITEV, c.Number == unix.SYS_PWRITEV2 && uint32(c.Args[5])&^fileFlags == 0:
+		c.Number = unix.SYS_WRITEV
+	}
+	return c
+}
 
 // transferIn returns a transfer without buffers for any other call.
 func transferIn(c Call, m *memory) (transfer, error) {
 	const mostBuffers = 1024
+	c = withoutOffset(c)
 	t, count := transfer{Call: c, isOutput: true}, uint64(0)
 	switch c.Number {
 	case unix.SYS_WRITE, unix.SYS_READ:
@@ -63,11 +87,17 @@ func transferIn(c Call, m *memory) (transfer, error) {
 		if err := m.read(c.Args[1], bytesOf(&header)); err != nil {
 			return t, err
 		}
-		if c.Number == unix.SYS_RECVMSG && header.control != 0 { // The kernel has overwritten the size of the room for that.
-			return t, nil
+		if c.Number == unix.SYS_SENDMSG {
+			t.control = buffer{header.control, header.controlSize}
+		} else if header.control != 0 { // The kernel has overwritten the size of that room with what it has used.
+			if header.controlSize != 0 {
+				return t, nil
+			}
+			t.hasControlRoom = true
 		}
-		t.vectorAt, count, t.flags, t.hasControl = header.vectorAt, header.count, uint64(uint32(c.Args[2])), header.controlSize != 0
+		t.vectorAt, count, t.flags = header.vectorAt, header.count, uint64(uint32(c.Args[2]))
 	}
+	t.flags &^= unix.MSG_FASTOPEN // The first bytes have made the connection.
 	t.isOutput = !slices.Contains([]uint64{unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_GETRANDOM}, c.Number)
 	if count == 0 || count > mostBuffers {
 		return t, nil
@@ -86,8 +116,8 @@ func sizeOf(buffers []buffer) (size uint64) {
 // isShort reports whether the call has more to do after some bytes.
 func (t *transfer) isShort(done uint64) bool { return done < min(sizeOf(t.buffers), mostBytes) }
 
-// putRest gives a frame, which is to lie at an address, the calls for all that follows some bytes. They have the transfer's own
-// number, which a seccomp filter has allowed. The first ends a buffer, and the second has all later ones.
+// putRest gives a frame, which is to lie at an address, the calls for all that follows some bytes. They have the transfer's
+// number. The first ends a buffer, and the second has all later ones.
 func (t *transfer) putRest(done uint64, f *finisherFrame, at uint64) {
 	later := t.buffers
 	for done >= later[0].size {
@@ -106,7 +136,10 @@ func (t *transfer) putRest(done uint64, f *finisherFrame, at uint64) {
 	case unix.SYS_WRITEV, unix.SYS_READV:
 		first.args, second.args = [4]uint64{fd, bufferAt, 1}, [4]uint64{fd, laterAt, uint64(len(later))}
 	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
-		f.messages = [2]message{{vectorAt: bufferAt, count: 1}, {vectorAt: laterAt, count: uint64(len(later))}}
+		f.messages = [2]message{
+			{vectorAt: bufferAt, count: 1, control: t.control.start, controlSize: t.control.size},
+			{vectorAt: laterAt, count: uint64(len(later)), control: t.control.start, controlSize: t.control.size},
+		}
 		first.args, second.args = [4]uint64{fd, messagesAt, t.flags}, [4]uint64{fd, messagesAt + unix.SizeofMsghdr, t.flags}
 	default:
 		first.args = [4]uint64{fd, f.buffer.start, f.buffer.size, t.flags}
@@ -123,7 +156,7 @@ type readiness struct {
 }
 
 // blocking reports whether a thread's transfer is one that only ends when it is whole. If its descriptor cannot be examined,
-// another thread has closed that, and so nothing remains to be done.
+// another thread has closed that, and so nothing remains to be done. It also sets the fields that depend on the kind of socket.
 func (t *transfer) blocking(tid int) (_ readiness, isWhole bool) {
 	if t.Number == unix.SYS_GETRANDOM {
 		return readiness{}, true
@@ -148,7 +181,7 @@ func (t *transfer) blocking(tid int) (_ readiness, isWhole bool) {
 }
 
 func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
-	if t.flags&^plainFlags != 0 || !t.isOutput && t.flags&unix.MSG_WAITALL == 0 {
+	if t.flags&^(plainFlags|unix.MSG_PEEK) != 0 || !t.isOutput && t.flags&unix.MSG_WAITALL == 0 {
 		return r, false
 	}
 	fd, err := borrowFrom(tid, theirs)
@@ -173,7 +206,16 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	}
 	r.timeout = unix.NsecToTimespec(timeout.Nano())
 	isStream := option(unix.SO_TYPE) == unix.SOCK_STREAM && option(unix.SO_PROTOCOL) != unix.IPPROTO_SCTP // SCTP keeps its messages apart.
-	return r, isStream && (!t.hasControl || option(unix.SO_DOMAIN) == unix.AF_UNIX)                       // TCP's control data is for all the bytes.
+	isUnix := option(unix.SO_DOMAIN) == unix.AF_UNIX
+	if isUnix { // Its control data goes with the first byte, whereas TCP's is for all of them.
+		t.control = buffer{}
+	}
+	if !t.isOutput && t.flags&unix.MSG_PEEK != 0 {
+		offset, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF) // TCP has it only since Linux 6.9.
+		t.isRepeatable = err != nil || offset < 0
+		return r, isStream && !isUnix && t.isRepeatable // A Unix socket's peek never waits for more.
+	}
+	return r, isStream && (!isUnix || !t.hasControlRoom) // Without that room, the rest would drop any descriptors that come with it.
 }
 
 // describeFile asks no file server.

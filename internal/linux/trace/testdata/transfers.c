@@ -46,7 +46,20 @@ static long by_write_without_ppoll(int fd, char *data) {
 	return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}) ? -1 : by_write(fd, data);
 }
 
+static long by_pwritev2(int fd, char *data) { return pwritev2(fd, PARTS(data), 5, -1, RWF_APPEND); }
+
+// The control data asks for no timestamps.
+static long by_sendmsg_with_control(int fd, char *data) {
+	struct { struct cmsghdr head; int flags; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING}};
+	return sendmsg(fd, &(struct msghdr){0, 0, PARTS(data), 5, &control, sizeof control}, 0);
+}
+
+static long by_recvmsg_with_room(int fd, char *data) { return recvmsg(fd, &(struct msghdr){0, 0, PARTS(data), 5, (char[64]){0}, 64}, MSG_WAITALL); }
+
 static struct transfer other_transfers[] = {
+	{"pwritev2", pipe, by_pwritev2},
+	{"sendmsg with control data to TCP", tcp_pair, by_sendmsg_with_control},
+	{"recvmsg with room for control data from TCP", tcp_pair, by_recvmsg_with_room, 1},
 	{"write to TCP", tcp_pair, by_write},
 	{"recv from TCP", tcp_pair, by_recv, 1},
 	{"write to a terminal", terminal, by_write},
@@ -61,10 +74,26 @@ static const char *blocked(void) {
 	return end_transfers(common_transfers) ?: end_transfers(other_transfers);
 }
 
-static long by_pwritev2(int fd, char *data) { return pwritev2(fd, PARTS(data), 5, -1, 0); }
+static long peeked;
+
+static void *peek(void *fd) {
+	static char room[2 * FIRST_PART];
+	return peeked = recv(*(int *)fd, room, sizeof room, MSG_PEEK | MSG_WAITALL), NULL;
+}
+
+static const char *peeking(void) {
+	int ends[2];
+	pthread_t thread;
+	if (tcp_pair(ends) || write(ends[1], pattern(), FIRST_PART) != FIRST_PART || pthread_create(&thread, 0, peek, ends)) abort();
+	usleep(20000); // A stop that comes before the call only tests less.
+	await_stops();
+	if (write(ends[1], pattern(), FIRST_PART) != FIRST_PART) abort();
+	pthread_join(thread, 0);
+	return peeked == 2 * FIRST_PART ? 0 : "its count is short";
+}
 
 static const char *rare(void) {
-	struct transfer all[] = {{"pwritev2", pipe, by_pwritev2}, {0}};
+	struct transfer all[] = {{"recvmsg with room for descriptors", unix_pair, by_recvmsg_with_room, 1}, {0}};
 	begin_transfers(all);
 	await_stops();
 	return end_transfers(all);
@@ -93,6 +122,7 @@ static void *fill_buffers(void *unused) {
 	char *room = malloc(TRANSFER);
 	for (int zero = open("/dev/zero", O_RDONLY);; usleep(100)) {
 		if (read(zero, room, TRANSFER) != TRANSFER) failure = "read of /dev/zero";
+		if (pread(zero, room, TRANSFER, 0) != TRANSFER) failure = "pread of /dev/zero";
 		if (syscall(SYS_getrandom, room, TRANSFER, 0) != TRANSFER) failure = "getrandom";
 	}
 }
@@ -158,6 +188,7 @@ static const char *reset(void) {
 int main(int argc, char **argv) {
 #define CASE(f) if (!strcmp(argv[1], #f)) return dprintf(1, "%s\n", f() ?: "kept") < 0
 	CASE(blocked);
+	CASE(peeking);
 	CASE(rare);
 	CASE(busy);
 	CASE(handled);
