@@ -95,6 +95,7 @@ type container struct {
 	State            struct {
 		Status    string
 		Pid       int
+		ExitCode  int
 		StartedAt time.Time
 	}
 	Config struct {
@@ -441,5 +442,8 @@ func (c container) stop(ctx context.Context, noted *transit.Container) error {
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 	due := slices.DeleteFunc(ids(n), func(id string) bool { return n.Container(id).Spared })
-	return e.do(ctx, append([]string{"start"}, due...)...)
+	if err := e.do(ctx, append([]string{"start"}, due...)...); err != nil {
+		return err
+	}
+	return e.restartIfFailing(ctx, due)
 }
