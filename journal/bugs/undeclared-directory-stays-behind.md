@@ -20,4 +20,5 @@ Only `--volume` tells them apart.
 | Rejected on paper | Why |
 |---|---|
 | Seccomp, or tracing the calls | It costs every lookup, and like the above misses a path that the program knows only from a catalogue. |
+| Record lookups by BPF, and refuse if such a file differs on the target, outside known machine directories | A review proposed it. The record would be exact and cheap, but the two scripts give the same record: one `stat` of a file two levels below `/var/lib`, which differs on the target. No list of directories has `site` and lacks `archive`. It would also refuse every program that has listed a directory of logs. |
 | Hide the target's files that differ from the source's | That hides `/var/lib/dbus/machine-id` too. An exact comparison reads all other data on both machines in every move. One by sizes would pass the script and leave the bug. |

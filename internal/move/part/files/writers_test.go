@@ -1,12 +1,15 @@
 package files
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/tests/known"
 )
 
 // holdAsTask starts a task that has run a script, in mounts of its own.
@@ -70,6 +73,35 @@ func TestAWriterThatSharesTheTasksOpenIsSeen(t *testing.T) {
 	must(t, log.Close())
 	a.task.Processes = func() ([]int, error) { return []int{task.Process.Pid}, nil }
 	refused(t, carry(t, a, b), "(sleep) also uses")
+}
+
+func TestAWriterThatIsHandedTheTasksOpenLateIsSeen(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	log, err := os.OpenFile(fill(t, a.dir, "log", "one")+"/log", os.O_WRONLY, 0)
+	must(t, err)
+	start := func(attributes *syscall.SysProcAttr) int {
+		cmd := exec.Command("sleep", "1000")
+		cmd.Stdout, cmd.SysProcAttr = log, attributes
+		must(t, cmd.Start())
+		t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+		return cmd.Process.Pid
+	}
+	task := start(&syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS})
+	a.task.Processes = func() ([]int, error) { return []int{task}, nil }
+	m := begin(a, b)
+	must(t, m.step(false))
+	start(nil)
+	must(t, log.Close())
+	var symptom error
+	if m.step(true) == nil {
+		symptom = errors.New("the move went on")
+	}
+	m.abort(t)
+	known.Fails(t, "late-writer-is-still-missed", symptom)
 }
 
 func TestAWriterThatNoProcessShowsIsSeenInTheFreeze(t *testing.T) {
