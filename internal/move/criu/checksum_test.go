@@ -2,6 +2,7 @@ package criu
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -46,6 +47,23 @@ func TestAStreamThatChangesOnItsWayIsNotTaken(t *testing.T) {
 	for how, archive := range wrong {
 		if _, err := receive(archive); err == nil {
 			t.Errorf("a stream %s was taken", how)
+		}
+	}
+}
+
+func TestAStreamThatIsKeptCannotWriteIntoAnother(t *testing.T) {
+	out := newSender(io.Discard)
+	var kept io.Writer
+	if err := out.stream("first", func(to io.Writer) error { kept = to; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for _, size := range []int{1, pieceSize} {
+		err := out.stream("second", func(io.Writer) error {
+			_, err := kept.Write(make([]byte, size))
+			return err
+		})
+		if !errors.Is(err, errStreamEnded) {
+			t.Errorf("a late write of %d bytes gave %v", size, err)
 		}
 	}
 }

@@ -66,6 +66,20 @@ func newSender(to io.Writer) *sender {
 
 var pieceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, pieceSize) }}
 
+var errStreamEnded = errors.New("a stream was written after its end")
+
+// endedBuffer has failed, so every later call returns errStreamEnded and changes nothing.
+var endedBuffer = func() *bufio.Writer {
+	buffer := bufio.NewWriterSize(endedWriter{}, 1)
+	_ = buffer.WriteByte(0)
+	_ = buffer.Flush()
+	return buffer
+}()
+
+type endedWriter struct{}
+
+func (endedWriter) Write([]byte) (int, error) { return 0, errStreamEnded }
+
 // stream sends what write writes. The target hears of it even if that is nothing.
 func (s *sender) stream(name string, write func(io.Writer) error) error {
 	return s.flushable(name, func(to *stream) error { return write(to) })
@@ -106,9 +120,13 @@ func (s *stream) flush() (uint64, error) {
 
 func (s *sender) flushable(name string, write func(*stream) error) error {
 	to, buffer := &pieces{sender: s, name: name}, pieceBuffers.Get().(*bufio.Writer)
-	defer pieceBuffers.Put(buffer)
 	buffer.Reset(to)
-	if err := write(&stream{buffer, to}); err != nil {
+	lent := &stream{buffer, to}
+	defer func() {
+		lent.Writer = endedBuffer // The caller may have kept the stream, and the buffer is about to be another's.
+		pieceBuffers.Put(buffer)
+	}()
+	if err := write(lent); err != nil {
 		return err
 	}
 	if err := buffer.Flush(); err != nil || to.begun {

@@ -27,7 +27,7 @@ func (w chunkWriter) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
-func lastChunk() []byte { return make([]byte, 4, 1024) }
+func lastChunk() []byte { return make([]byte, 4) }
 
 type chunkReader struct {
 	from  io.Reader

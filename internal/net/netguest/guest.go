@@ -86,7 +86,8 @@ type guest struct {
 	moving atomic.Value // the token in ending, for those outside its chores
 
 	// These belong to its chores.
-	isMachine bool // it is the machine's own address
+	isMachine bool       // it is the machine's own address
+	format    partFormat // of its latest move
 
 	ending *ending  // nil unless one is due
 	outbox [][]byte // to send before the device is read again

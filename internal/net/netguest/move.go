@@ -45,6 +45,9 @@ func (w way) version() byte {
 // coldBit marks the way in the preface of a cold move, whose TCP state is empty.
 const coldBit = 0x80
 
+// checksumBit marks it if each of the agent's parts ends with a checksum, starting with these two bytes.
+const checksumBit = 0x40
+
 var errNoMover = errors.New("the other host is on another machine, and this agent has no mover")
 
 // begin returns the context of a step, which Stop ends.
@@ -92,8 +95,12 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 		}
 		head[1] |= coldBit
 	}
+	g.format = partFormat{hasChecksums: version.FromContext(ctx) >= version.V8}
+	if g.format.hasChecksums {
+		head[1] |= checksumBit
+	}
 	r.cfg.Enter(func(time.Time) { g.way, g.cold = how, task.Cold })
-	if _, err := preface.Write(head); err != nil || how != carried {
+	if _, err := preface.Write(g.format.seal(head)); err != nil || how != carried {
 		return err
 	}
 	if err = g.openEnding(task, a); err == nil && !task.Cold {
@@ -208,7 +215,7 @@ func (g *guest) passStalled(ctx context.Context, now time.Time, state agent.Stat
 	}
 	w := state.Writer(g.begin(ctx), g.runtime.cfg.Enter)
 	var err error
-	g.runtime.later(g.port.ID(), func() { _, err = w.Write(l.Append(nil)) }, func(now time.Time) { done(now, err) })
+	g.runtime.later(g.port.ID(), func() { _, err = w.Write(g.format.seal(l.Append(nil))) }, func(now time.Time) { done(now, err) })
 }
 
 // takeOver is the restore of such a task.
@@ -219,12 +226,20 @@ func (g *guest) takeOver(in io.Reader, how way) error {
 	}
 	var l *tcpstate.State
 	if err = g.borrow(); err == nil && len(stalled) > 0 {
-		l, err = tcpstate.Parse(stalled)
+		l, err = g.parseStalled(stalled)
 	}
 	if err == nil {
 		g.outbox = g.tap.Inherit(l)
 	}
 	return err
+}
+
+func (g *guest) parseStalled(sealed []byte) (*tcpstate.State, error) {
+	stalled, err := g.format.open(sealed)
+	if err != nil {
+		return nil, err
+	}
+	return tcpstate.Parse(stalled)
 }
 
 // closingLog is a task's tcpstate.Journal.
@@ -258,9 +273,13 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpst
 	stamp.At("agent: checkpointed")
 	l, err := pack()
 	stamp.At("agent: gathered")
-	if err == nil {
-		_, err = w.Write(l.Append(g.aliases.Tell(lastChunk(), &g.told)))
+	if err != nil {
+		return err
 	}
+	if _, err := w.Write(lastChunk()); err != nil {
+		return err
+	}
+	_, err = w.Write(g.format.seal(l.Append(g.aliases.Tell(nil, &g.told))))
 	return err
 }
 
@@ -284,11 +303,11 @@ func (g *guest) PrepareIn(ctx context.Context, _ time.Time, preface agent.StateR
 // not read before the release.
 func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reader) error {
 	r := g.runtime
-	var head [2]byte
-	if _, err := io.ReadFull(preface, head[:]); err != nil {
+	head, err := g.readHead(preface)
+	if err != nil {
 		return err
 	}
-	how := way(head[1] &^ coldBit)
+	how := way(head[1] &^ (coldBit | checksumBit))
 	task.Cold = head[1]&coldBit != 0
 	switch {
 	case head[0] != how.version() || how < bare || how > carried:
@@ -324,6 +343,18 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	return g.learnAttachment()
 }
 
+// readHead reads the start of a preface, and learns from it the format of the move's other parts.
+func (g *guest) readHead(preface io.Reader) (head [2]byte, _ error) {
+	if _, err := io.ReadFull(preface, head[:]); err != nil {
+		return head, err
+	}
+	g.format = partFormat{hasChecksums: head[1]&checksumBit != 0}
+	return head, g.format.read(io.MultiReader(bytes.NewReader(head[:]), preface), func(from io.Reader) error {
+		_, err := io.ReadFull(from, make([]byte, len(head)))
+		return err
+	})
+}
+
 // learnAttachment connects, and gives the result to the steps that follow.
 func (g *guest) learnAttachment() error {
 	a, err := g.connect()
@@ -335,14 +366,20 @@ func (g *guest) learnAttachment() error {
 }
 
 // newPeers encodes those that the move has yet to send, and their aliases.
-func (g *guest) newPeers() []byte { return g.tap.NewPeers().Append(g.aliases.Tell(nil, &g.told)) }
+func (g *guest) newPeers() []byte {
+	return g.format.seal(g.tap.NewPeers().Append(g.aliases.Tell(nil, &g.told)))
+}
 
 // learnPeers reads some of an arriving task's peers, and introduces them to its kernel if it has one yet.
 func (g *guest) learnPeers(from io.Reader) error {
-	if err := g.aliases.Learn(from); err != nil {
+	var peers tcpstate.Peers
+	err := g.format.read(from, func(part io.Reader) (err error) {
+		if err := g.aliases.Learn(part); err != nil {
+			return err
+		}
+		peers, err = tcpstate.ReadPeers(part)
 		return err
-	}
-	peers, err := tcpstate.ReadPeers(from)
+	})
 	if err != nil || len(peers) == 0 {
 		return err
 	}
@@ -402,15 +439,7 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 			return fmt.Errorf("the mover attached no namespace to %v", g.port.ID())
 		}
 	}
-	encoded, err := state.rest()
-	rest := bytes.NewBuffer(encoded)
-	if err != nil {
-		return err
-	}
-	if err := g.aliases.Learn(rest); err != nil {
-		return err
-	}
-	l, err := tcpstate.Parse(rest.Bytes())
+	l, err := g.readConnections(state)
 	if err == nil {
 		g.outbox, err = g.tap.Unpack(l)
 	}
@@ -419,4 +448,21 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 		return fmt.Errorf("unpack the connections: %w", err)
 	}
 	return nil
+}
+
+// readConnections reads what follows the mover's state.
+func (g *guest) readConnections(state *chunkReader) (*tcpstate.State, error) {
+	sealed, err := state.rest()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := g.format.open(sealed)
+	if err != nil {
+		return nil, err
+	}
+	rest := bytes.NewBuffer(encoded)
+	if err := g.aliases.Learn(rest); err != nil {
+		return nil, err
+	}
+	return tcpstate.Parse(rest.Bytes())
 }

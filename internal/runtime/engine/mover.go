@@ -180,9 +180,11 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		}
 	}
 	if p.Note != nil {
-		if _, err := io.WriteString(preface, mark); err != nil {
+		line, err := encodeParcel(p, version.Number(t.Version))
+		if err != nil {
 			return err
-		} else if err := json.NewEncoder(preface).Encode(p); err != nil {
+		}
+		if _, err := preface.Write(append([]byte(mark), line...)); err != nil {
 			return err
 		}
 	}
@@ -285,7 +287,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	_, _ = head.Discard(len(mark))
 	p := parcel[json.RawMessage]{Note: new(transit.Note)}
 	line, err := head.ReadBytes('\n')
-	if err := cmp.Or(err, json.Unmarshal(line, &p), p.Note.Check()); err != nil {
+	if err := cmp.Or(err, decodeParcel(line, &p), p.Note.Check()); err != nil {
 		return fmt.Errorf("read the containers' records: %w", err)
 	} else if t.NetNS != nil && p.Note.Engine() != transit.Kubelet && !m.hasLeftovers(t) {
 		return errors.New("another container has the task's address on the target")
