@@ -289,9 +289,16 @@ func (t *task) sh(args ...string) string {
 func inside[T any](t *task, f func() (T, error)) (v T, err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	home, there := must(os.Open("/proc/thread-self/ns/net")), must(os.Open(t.namespace))
-	defer home.Close()
+	there, err := os.Open(t.namespace)
+	if err != nil && t.process != nil {
+		err = fmt.Errorf("%w; its perch run said: %s", err, t.stderr.String())
+	}
+	if err != nil {
+		return v, err
+	}
 	defer there.Close()
+	home := must(os.Open("/proc/thread-self/ns/net"))
+	defer home.Close()
 	if err := unix.Setns(int(there.Fd()), unix.CLONE_NEWNET); err != nil {
 		return v, err
 	}
