@@ -334,3 +334,8 @@ A spread now keeps 5 s for a live move, and with less than that it starts every 
 
 In the last row the moves themselves take over 5 s, and going cold is right. The script's header now asks for four cores, where it shared them with three other jobs. Its deadline and verdict are unchanged.
 `TestASpreadLeavesItsLastLiveMoveTheLittleTimeThatThereIs` is exact.
+
+## A failure that only looked like chance
+
+`TestCRIUDrainsATenantsIPv4ServerWhileAnotherIsKeptOut` once panicked because its task's namespace had gone. It then failed 20 times of 20 with that `TMPDIR`, and passed 10 of 10 with `/tmp`.
+The test's name is long, and the directory made a socket's path longer than 108 bytes, so `perch run` had exited. The test now prints what that said.
