@@ -41,6 +41,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A container of `ctr run --rm --rootfs` was stopped for a cold move](bugs/ctr-rm-with-a-rootfs-moves-cold.md)
 - [A deadline assumed 50 MiB/s for files](bugs/deadline-assumed-a-fast-link.md)
 - [A DEL before the agent had started left its task](bugs/del-before-the-agent-leaves-the-task.md)
+- [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
 - [A device was known by its name, and a namespace by its path](bugs/device-and-namespace-known-by-name.md)
 - [A drain restarted a task for one bad target, while sound ones were never tried](bugs/drain-charges-a-targets-fault-to-the-task.md)
 - [A drain gave up on a target that only lacked room](bugs/drain-gives-up-for-a-second-disks-files.md)
@@ -142,6 +143,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [`--end-peerings` did nothing on an open store](bugs/end-peerings-does-nothing-on-an-open-store.md)
 - [`perch exec` leaves a detached job (open)](bugs/exec-leaves-a-detached-job.md)
 - [`perch exec` left the children of a command that ended well](bugs/exec-leaves-children-of-a-command-that-ends-well.md)
+- [A standby's fallback spent a pod's tries](bugs/fallback-spends-a-pods-tries.md)
 - [A fenced task's server ran on behind its wrapper script](bugs/fenced-database-runs-on.md)
 - [Some calls lacked a term, a tenant or a date's meaning](bugs/fields-reached-only-some-calls.md)
 - [A server read a finished request again, after a cut or a gateway's death](bugs/finished-request-arrives-twice.md)
@@ -171,6 +173,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)
 - [Between two hops, a pod did not hear from its owner](bugs/pod-between-hops-belongs-to-nobody.md)
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
+- [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
 - [Pods reached other tenants' pods through `eth1`](bugs/pods-cross-tenants-on-eth1.md)
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
 - [A queued drain was judged by other rules than a new one](bugs/queued-drain-had-other-rules.md)
@@ -197,8 +200,10 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A program under `perch run` could open the cluster's keys](bugs/run-could-open-the-keys.md)
 - [A program that outlived a rotation left its task behind](bugs/run-outlives-rotation.md)
 - [An exec in a moved container of runc alone had the target's clock](bugs/runc-exec-after-a-move-has-another-clock.md)
+- [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
 - [A second drain overrode the first, and one uncordon lifted two cordons](bugs/second-drain-overrides-the-first.md)
 - [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
+- [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
 - [An open `perch stream` held up a rotation of keys](bugs/stream-holds-up-a-rotation.md)
 - [Nothing under systemd noticed a stuck node](bugs/stuck-node-is-never-restarted.md)
@@ -247,6 +252,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A mapping that kept a file's lock lost its settings](bugs/move-drops-a-locked-mappings-advice.md)
 - [A move dropped the flags `d` and `A` of `chattr`](bugs/move-drops-chattr-flags.md)
 - [A move dropped fcntl locks, and gave SQLite two writers](bugs/move-drops-fcntl-locks.md)
+- [A move dropped the lines that conmon had yet to log](bugs/move-drops-log-lines-that-conmon-has-yet-to-write.md)
 - [A moved Node died at its first `fetch`, and so did a program that uses AMX](bugs/move-drops-processor-grants.md)
 - [A move dropped what a thread had asked of its processor](bugs/move-drops-processor-settings.md)
 - [A move dropped more of a process's state](bugs/move-drops-small-state.md)
@@ -259,6 +265,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A move made a server take its file for another](bugs/move-makes-a-server-take-its-file-for-another.md)
 - [After a move, `dlopen` gave another library](bugs/move-makes-dlopen-give-another-library.md)
 - [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
+- [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
 - [A move turned an urgent byte into an ordinary one](bugs/move-sent-urgent-data-as-ordinary.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
 - [A moved JVM could not end its children](bugs/moved-jvm-cannot-kill-its-child.md)
@@ -320,10 +327,12 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
 - [A move delays a running task's close](bugs/round-delays-a-close.md)
+- [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
 - [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
 - [A stop cuts a blocking transfer short](bugs/stop-cuts-a-transfer-short.md)
 - [A move's own stop left a watch with an unread event](bugs/stop-makes-an-unread-event.md)
 - [A move or an agent's restart reset new connections to a busy server](bugs/strays-answer-resets-a-cookies-connection.md)
+- [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)
 
 ## The platform behaved otherwise than assumed
@@ -369,12 +378,14 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A client that lost packets both ways aborted its server's moves](bugs/lossy-client-aborts-its-servers-moves.md)
 - [`lsof` makes a busy Node unmovable](bugs/lsof-makes-a-busy-node-unmovable.md)
 - [Every movable program had the same process id](bugs/movable-programs-shared-one-pid.md)
+- [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
 - [A semaphore from `sem_open` kept its task from moving](bugs/named-semaphore-stops-a-move.md)
 - [A Node's move aborted where the agent's stack had no limit](bugs/node-aborts-where-the-stack-has-no-limit.md)
 - [Orphaning a pod between hops, just after installing Perch, kills it](bugs/orphaning-just-after-installing-kills-a-pod.md)
 - [Short-lived directories aborted a move](bugs/passing-directories-abort-a-move.md)
 - [PHP with its JIT never moved live](bugs/php-with-its-jit-never-moves.md)
 - [A late dependant keeps the source's copy of a Podman container](bugs/podman-late-dependant-keeps-the-sources-copy.md)
+- [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
 - [A process that `restore` left stopped was killed by SIGHUP](bugs/restored-process-gets-sighup.md)
 - [A restored program that ran out of memory would stop its agent](bugs/restored-program-stopped-its-agent.md)
 - [Restored programs inherited the agent's OOM score and time slice](bugs/restored-programs-inherit-the-agents-priority.md)
@@ -418,6 +429,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A late garbage collector orphans a moved pod's Secret](bugs/late-collector-orphans-a-moved-pods-secret.md)
 - [A signal to a frozen source's process id was lost](bugs/late-signals.md)
 - [ListenAgain was refused because its agent's report was late](bugs/listen-again-outruns-its-agents-report.md)
+- [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
 - [A move by CRIU lost a timer that came due in the dump](bugs/move-loses-a-timer-that-is-due.md)
 - [A move missed a process that opened a task's file just before the freeze](bugs/move-misses-a-late-writer.md)
 - [One process's end, exec or slowness upset a whole tree's rounds](bugs/one-process-upsets-the-rounds.md)
@@ -820,15 +832,10 @@ The entry collects unrelated bugs, or its cause was never traced.
 
 These entries have no line in the list of labels.
 
-- [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
-- [A standby's fallback spent a pod's tries](bugs/fallback-spends-a-pods-tries.md)
-- [A move dropped the lines that conmon had yet to log](bugs/move-drops-log-lines-that-conmon-has-yet-to-write.md)
-- [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
-- [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
-- [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
-- [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
-- [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
-- [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
-- [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
-- [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
-- [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)
+- [CRIU dropped what a standby had refused](bugs/criu-drops-what-a-standby-has-refused.md)
+- [A move gave a fault's handler the wrong cause](bugs/move-gives-a-faults-handler-the-wrong-cause.md)
+- [A move lost the `SIGIO` that a writer waited for](bugs/move-loses-the-sigio-that-a-writer-waits-for.md)
+- [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
+- [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
+- [A move used up a proxy's outgoing ports](bugs/move-uses-up-a-proxys-outgoing-ports.md)
+- [A standby dropped a deleted file's room, and could leave its name](bugs/standby-mishandles-a-deleted-file.md)

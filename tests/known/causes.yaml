@@ -146,6 +146,7 @@ del-in-a-cancelled-checkpoint-deletes-the-task: race
 deleted-address-hangs: missed-case
 deleted-clients-leave-streams: missed-case
 deleted-hint-overtakes-last-packets: race
+deleted-node-loses-its-other-tasks: guess
 deleted-task-is-told-fenced: race
 deleted-task-keeps-serving: partial-view
 deletion-drops-acknowledged-messages: missed-case
@@ -198,6 +199,7 @@ extension-headers-and-raised-mtu: platform
 failed-conn-outgrows-its-limit: limit
 failed-del-cancels-a-fences-discard: half-done
 failed-resume-was-only-logged: guess
+fallback-spends-a-pods-tries: missed-case
 fence-keeps-a-missed-host-from-calling: lost-history
 fenced-database-runs-on: missed-case
 fields-reached-only-some-calls: missed-case
@@ -339,6 +341,7 @@ move-drops-a-finished-containers-shared-memory: not-carried
 move-drops-a-locked-mappings-advice: not-carried
 move-drops-chattr-flags: not-carried
 move-drops-fcntl-locks: not-carried
+move-drops-log-lines-that-conmon-has-yet-to-write: not-carried
 move-drops-processor-grants: not-carried
 move-drops-processor-settings: not-carried
 move-drops-small-state: not-carried
@@ -352,6 +355,7 @@ move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
 move-keeps-a-divided-area-apart: not-carried
 move-leaves-a-route-watcher-unmovable: side-effect
+move-loses-a-file-of-podman-cp: race
 move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
 move-loses-a-timer-that-is-due: race
@@ -362,6 +366,7 @@ move-makes-lazily-freed-memory-permanent: not-carried
 move-misleads-a-goroutine-in-sqlite: side-effect
 move-misses-a-late-writer: race
 move-names-a-unix-client: side-effect
+move-reopens-a-containers-ended-input: not-carried
 move-repeats-a-zombies-sigchld: side-effect
 move-sent-urgent-data-as-ordinary: not-carried
 move-silences-a-signalfd: side-effect
@@ -373,6 +378,7 @@ move-swells-a-tasks-memory: side-effect
 move-tells-a-parent-of-its-childs-stop: side-effect
 move-to-a-host-of-0-5-drops-a-lock: releases
 moved-jvm-cannot-kill-its-child: not-carried
+moved-pod-keeps-its-old-memory-limit: platform
 moved-pod-loses-what-it-makes: not-carried
 moved-pod-reads-that-it-has-no-labels: side-effect
 moved-pods-secret-outlasts-it: missed-case
@@ -460,6 +466,7 @@ pod-that-fails-in-its-copy-and-recovers-stays-unready: side-effect
 pod-that-recovers-after-its-move-stays-unready: side-effect
 pod-with-a-slow-exec-probe-is-evicted: timer
 podman-late-dependant-keeps-the-sources-copy: platform
+podman-log-rotation-aborts-a-move: missed-case
 podman-move-leaves-a-log-and-a-pods-id: not-carried
 podmans-own-containers-get-in-the-way: several
 pods-could-not-move-after-a-restore: lost-history
@@ -523,6 +530,7 @@ restarted-agent-cuts-off-a-stopping-container: half-done
 restarted-gateway-is-listed-as-safe: missed-case
 restarted-router-ends-dns: partial-view
 restarted-services-forgets-a-udp-sockets-dead-backend: half-done
+restarted-sidecar-is-parted-from-its-pod: platform
 restore-admits-a-revoked-machine-until-a-receipt: lost-history
 restore-closes-a-new-listener: lost-history
 restore-drill-takes-the-fleet: lost-history
@@ -588,6 +596,7 @@ run-outlives-rotation: missed-case
 run-stops-watching: guess
 run-went-by-a-stale-list: partial-view
 runc-exec-after-a-move-has-another-clock: missed-case
+runtime-commands-act-on-a-discarded-copy: missed-case
 save-under-umask: platform
 scanner-deafens-its-host: limit
 seal-leaves-no-room-for-a-files-attributes: limit
@@ -634,6 +643,7 @@ sqlite-stops-harmless-moves: several
 staged-memory-changes-its-shape: not-carried
 stale-host-revives-an-ended-peering: lost-history
 stalled-readers-slow-a-server: timer
+stand-in-is-the-oom-killers-choice: side-effect
 standby-flips-a-bit-in-a-former-stack: side-effect
 standby-keeps-dropped-pages-of-a-file: platform
 standby-swells-unmeasured: missed-case
@@ -643,6 +653,7 @@ start-runs-before-it-is-saved: half-done
 starting-gateway-exits-at-a-restore: lost-history
 starting-gateway-hangs-after-a-restore: lost-history
 starting-gateway-leaves-lost-tasks: lost-history
+starved-client-stays-collapsed: missed-case
 step-outlives-its-agent: half-done
 stop-cuts-a-transfer-short: side-effect
 stop-cuts-last-bytes: timer
@@ -676,6 +687,7 @@ test-raced-a-loss-probe: test
 testing-precopy: several
 testing-tenants: several
 thread-cannot-link-an-unnamed-file-by-its-descriptor: not-carried
+throttle-fails-a-pods-liveness-probe: side-effect
 tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit: limit
 tmpfs-filled-in-mid-move-escapes-the-limit: platform
 trace-refuses-an-outside-ipv4-address: interface

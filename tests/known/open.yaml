@@ -46,46 +46,6 @@ bugs:
       - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: move-loses-a-file-of-podman-cp
-    kind: lost data
-    text: >-
-      A file that `podman cp` puts into a container during its freeze is lost.
-    scripts: [move-loses-a-file-of-podman-cp]
-  - name: freeze-fails-a-podman-health-check
-    kind: lost data
-    text: >-
-      A Podman health check that meets a freeze fails. With `--health-on-failure kill` and one retry, Podman then kills the container.
-    scripts: [freeze-fails-a-podman-health-check]
-  - name: podman-move-drops-log-lines-that-conmon-has-yet-to-write
-    kind: lost data
-    text: >-
-      Lines that a Podman container has written, and that conmon has yet to log, are in neither host's log after a move.
-    scripts: [podman-move-drops-log-lines-that-conmon-has-yet-to-write]
-  - name: moved-podman-container-dies-for-one-worker
-    kind: lost data
-    text: >-
-      A moved Podman container that meets its memory limit can be killed whole, where it would have lost one worker.
-    scripts: [moved-podman-container-dies-for-one-worker]
-  - name: throttle-fails-a-pods-liveness-probe
-    kind: lost data
-    text: >-
-      A copy's throttle can make a busy pod fail its liveness probe, so that kubelet restarts it.
-    scripts: [throttle-fails-a-pods-liveness-probe]
-  - name: moved-pod-keeps-its-old-memory-limit
-    kind: lost data
-    text: >-
-      A pod whose resize was deferred keeps its old memory limit after a move, though its status has the new one, and can be killed at the old.
-    scripts: [moved-pod-keeps-its-old-memory-limit]
-  - name: fallback-spends-a-pods-tries
-    kind: lost data
-    text: >-
-      A standby's fallback uses up a pod's three tries. One more failure then kills a pod that only prefers to move.
-    scripts: [fallback-spends-a-pods-tries]
-  - name: deleted-node-loses-its-other-tasks-to-a-short-silence
-    kind: lost data
-    text: >-
-      A machine whose Node was deleted, and that goes on as a plain host, is switched off by the controller at its next silence. Its tasks are then lost. Give it another name.
-    scripts: [deleted-node-loses-its-other-tasks-to-a-short-silence]
   - name: move-leaves-an-overlay-mounts-files-behind
     kind: lost data
     text: >-
@@ -116,6 +76,11 @@ bugs:
     text: >-
       If a StatefulSet's container restarts between its two hops, it keeps the twin's name in its `metadata.name` variable, and may not find its data.
     scripts: [restart-between-hops-gives-a-pod-another-name-for-good]
+  - name: move-in-mid-upgrade-loses-a-file-of-podman-cp
+    kind: lost data
+    text: >-
+      While the cluster version is 0.7, a `podman cp` that meets a move's freeze or a cold move's stop can succeed and lose its file. So can one under a storage driver other than overlay, or if the agent restarts in the freeze. Copy files after the move.
+    scripts: [move-in-mid-upgrade-loses-a-file-of-podman-cp]
   - name: files-get-new-inode-numbers
     kind: wrong answer
     text: >-
@@ -257,21 +222,6 @@ bugs:
     text: >-
       A moved task can see the old size of a file on NFS that it has just written, if the target has that file's attributes cached.
     stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
-  - name: podman-stop-in-a-move-leaves-the-container-running
-    kind: wrong answer
-    text: >-
-      `podman stop`, `kill` and `update` can succeed late in a move, and have no effect on the copy that lives. Repeat them on the target.
-    scripts: [podman-stop-in-a-move-leaves-the-container-running, move-loses-a-containers-sigkill, move-undoes-an-update-of-limits]
-  - name: signal-on-the-target-ends-an-arriving-container
-    kind: wrong answer
-    text: >-
-      During a copy the target's Podman lists the container as running. A signal that is sent to it there is lost, and aborts the move.
-    scripts: [signal-on-the-target-ends-an-arriving-container]
-  - name: restarted-sidecar-loses-its-pods-shared-memory
-    kind: wrong answer
-    text: >-
-      A container of a moved Podman pod that is restarted gets an empty `/dev/shm` of its own, and the host's uptime. Restart the whole pod.
-    scripts: [restarted-sidecar-loses-its-pods-shared-memory, restarted-sidecar-has-another-clock]
   - name: agents-restart-hides-a-long-freeze
     kind: wrong answer
     text: >-
@@ -345,11 +295,6 @@ bugs:
     text: >-
       A writer that waits for `SIGIO` after `EAGAIN` never gets it after a live move.
     scripts: [move-loses-the-sigio-that-a-writer-waits-for]
-  - name: move-reopens-a-containers-ended-input
-    kind: crash or hang
-    text: >-
-      A containerd job whose input has ended waits for ever at its next read after a move.
-    scripts: [move-reopens-a-containers-ended-input]
   - name: replaced-node-with-a-new-address-never-gets-ready
     kind: crash or hang
     text: >-
@@ -637,26 +582,11 @@ bugs:
     text: >-
       A move drops `memory.high`, `memory.min`, `memory.zswap.max` and `io.max` if they were set on the container's cgroup, as by `systemctl set-property`.
     stock: [move-drops-memory-high-and-limits-on-disks]
-  - name: starved-client-stays-collapsed
-    kind: other promise
-    text: >-
-      An agent whose tasks call many others collapses when it is short of CPU, and recovers late. Requests then wait for tens of seconds. Nothing is lost. Leave such hosts spare CPU.
-    scripts: [starved-client-stays-collapsed]
-  - name: podman-log-rotation-aborts-a-move
-    kind: other promise
-    text: >-
-      A move aborts if conmon rotates the container's log meanwhile, as under `--log-opt max-size`.
-    scripts: [podman-log-rotation-aborts-a-move]
   - name: drain-sends-every-twin-to-a-node-with-another-image
     kind: other promise
     text: >-
       Every try of a pod's move can go to the same node, though that has another image and cannot take it. Cordon that node.
     scripts: [drain-sends-every-twin-to-a-node-with-another-image]
-  - name: dead-nodes-pods-stay-lost-tasks
-    kind: other promise
-    text: >-
-      The pods of a dead node stay as lost tasks after its Node is deleted, and can block a drain. Delete those tasks.
-    scripts: [dead-nodes-pods-stay-lost-tasks, dead-nodes-pod-blocks-a-drain]
   - name: freeze-outlasts-its-forecast
     kind: other promise
     text: >-
@@ -735,6 +665,21 @@ bugs:
       If a client moves before it has sent data on a connection that its server answered with a SYN cookie, the connection can crawl. No byte is wrong. Give the server a backlog that fits its bursts.
     tests:
       - {package: internal/net/tcpstate, name: TestAClientThatMovesBeforeItSendsKeepsItsWindowScale}
+  - name: dead-nodes-pod-blocks-a-drain
+    kind: other promise
+    text: >-
+      The pod of a dead node blocks that node's `kubectl drain`. Delete the pod by force.
+    scripts: [dead-nodes-pod-blocks-a-drain]
+  - name: hot-server-resumes-late
+    kind: other promise
+    text: >-
+      When a server with thousands of connections moves while its agent is nearly full, some requests wait 2 to 6 s beyond the commit. None is lost.
+    scripts: [hot-server-resumes-late]
+  - name: fork-of-lazily-freed-memory-keeps-a-task-from-moving
+    kind: other promise
+    text: >-
+      A container that forks after freeing over a sixteenth of its memory limit with `MADV_FREE` is refused in its freeze, and a dry run does not say so. Move it cold.
+    scripts: [fork-of-lazily-freed-memory-keeps-a-task-from-moving]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
