@@ -84,6 +84,17 @@ func TestOnlyAnIDThatIsKeptIsEvidence(t *testing.T) {
 	}
 }
 
+func TestASearchBreaksNoLease(t *testing.T) {
+	k := startKeeper(t, compile(t), "leased", distinctFile(t))
+	search := Search{PIDs: []int{k.pid}, Files: []File{{PID: k.pid, FD: k.fd}}, Budget: Budget{Shared: 1 << 20}}
+	must(search.Run())
+	var answer string
+	_, unasked := fmt.Fprintln(k.questions, "/no/library")
+	if _, err := fmt.Fscan(k.answers, &answer); unasked != nil || err != nil {
+		t.Errorf("the holder has died of SIGIO: %v, %v", unasked, err)
+	}
+}
+
 func TestTheLoaderLearnsItsLibrariesIDs(t *testing.T) {
 	library, stranger := compile(t, "-shared", "-fPIC"), compile(t, "-shared", "-fPIC")
 	must(0, os.Link(library, library+"-again"))

@@ -233,8 +233,10 @@ func (s *Search) searchRange(from io.ReaderAt, start, end uint64, visit func(b [
 
 // searchShared reads the area's file, since a read through the mapping would fill its holes.
 func (s *Search) searchShared(a area) (*Evidence, error) {
-	if _, mode, err := identify(a.link()); err != nil || mode&unix.S_IFMT != unix.S_IFREG || strings.HasPrefix(a.name, "/[") {
-		return nil, err // The ring of the kernel's AIO has such a name.
+	id, mode, err := identify(a.link())
+	isRing := strings.HasPrefix(a.name, "/[") // of the kernel's AIO
+	if err != nil || mode&unix.S_IFMT != unix.S_IFREG || isRing || slices.ContainsFunc(s.byID[id], File.hasWriteLease) {
+		return nil, err
 	}
 	file, err := os.OpenFile(a.link(), os.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK, 0)
 	if errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.ENXIO) { // Other checks refuse a lease, and memory that cannot be opened.
@@ -251,6 +253,14 @@ func (s *Search) searchShared(a area) (*Evidence, error) {
 		return &Evidence{files[0], "the shared memory " + a.name}
 	})
 }
+
+// hasWriteLease reports whether to open the file would break a lease, and signal its holder.
+func (f File) hasWriteLease() bool {
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/fdinfo/%d", f.PID, f.FD)) // It may have been closed.
+	return writeLease.Match(info)
+}
+
+var writeLease = regexp.MustCompile(`(?m)^lock:.* LEASE +(BREAKING|ACTIVE +WRITE) `)
 
 // searchHeap reads only the pages that hold data, since a read of the others would map them.
 func (s *Search) searchHeap(a area) (*Evidence, error) {

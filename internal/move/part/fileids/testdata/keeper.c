@@ -22,8 +22,9 @@ static char *share(const char *name) {
 int main(int count, char **words) {
 	char name[64] = "lock_";
 	struct stat status;
-	int fd = open(words[2], O_RDONLY);
+	int fd = open(words[2], O_RDWR);
 	if (fstat(fd, &status)) abort();
+	if (IS("leased") && (fcntl(fd, F_SETLEASE, F_WRLCK) || mmap(0, 4096, PROT_WRITE, MAP_SHARED, fd, 0) == MAP_FAILED)) abort();
 	void *library = IS("library") ? dlopen(words[2], RTLD_NOW) : 0;
 
 	if (IS("bytes in a name")) {
