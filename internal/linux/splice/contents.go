@@ -3,6 +3,7 @@ package splice
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -14,9 +15,6 @@ import (
 
 // largestBuffer is the most that a socket keeps in one piece: PAGE_ALLOC_COSTLY_ORDER of pages of 4 KiB.
 const largestBuffer = 32 << 10
-
-// ErrNoRoom says that a pipe could not be given all its contents, as when memory is too fragmented for large buffers.
-var ErrNoRoom = errors.New("a pipe has no room for the data that it held")
 
 // Peek returns all that waits in a pipe, and leaves it there. It takes an end that reads.
 func Peek(pipe int) ([]byte, error) {
@@ -47,47 +45,57 @@ func Peek(pipe int) ([]byte, error) {
 	return data, os.NewSyscallError("read", err)
 }
 
-// Fill gives an empty pipe its contents, and keeps its size. It takes an end that writes, and has O_NONBLOCK.
-func Fill(pipe int, data []byte) error {
+// Fill gives an empty pipe its contents. It takes an end that writes, and has O_NONBLOCK. The pipe keeps its size if the kernel
+// has large buffers to spare, and is otherwise enlarged.
+func Fill(pipe int, data []byte) (isEnlarged bool, _ error) {
 	size, err := unix.FcntlInt(uintptr(pipe), unix.F_GETPIPE_SZ, 0)
 	if err != nil {
-		return os.NewSyscallError("fcntl", err)
+		return false, os.NewSyscallError("fcntl", err)
 	}
 	if len(data) > size {
-		return fillFromSocket(pipe, data)
+		taken, err := fillFromSocket(pipe, data)
+		if err != nil || taken == len(data) {
+			return false, err
+		}
+		data, isEnlarged = data[taken:], true
+		if _, err := unix.FcntlInt(uintptr(pipe), unix.F_SETPIPE_SZ, size+len(data)); err != nil {
+			return false, fmt.Errorf("enlarge a pipe to %d bytes: %w", size+len(data), err)
+		}
 	}
 	n, err := unix.Write(pipe, data)
 	if err == nil && n < len(data) {
-		return ErrNoRoom
+		return isEnlarged, io.ErrShortWrite
 	}
-	return os.NewSyscallError("write", err)
+	return isEnlarged, os.NewSyscallError("write", err)
 }
 
-func fillFromSocket(pipe int, data []byte) error {
+// fillFromSocket stops when the pipe is full. That comes early if memory is fragmented, since a socket then uses smaller buffers.
+func fillFromSocket(pipe int, data []byte) (taken int, _ error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
-		return os.NewSyscallError("socketpair", err)
+		return 0, os.NewSyscallError("socketpair", err)
 	}
 	defer closeBoth(ends)
 	// A socket divides a write that is over half of its buffer.
 	if err := unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*largestBuffer); err != nil {
-		return os.NewSyscallError("setsockopt", err)
+		return 0, os.NewSyscallError("setsockopt", err)
 	}
 	padded := make([]byte, largestBuffer)
 	for part := range slices.Chunk(data, largestBuffer) {
 		copy(padded, part) // A shorter write would be kept in several pieces.
 		if _, err := unix.Write(ends[1], padded); err != nil {
-			return os.NewSyscallError("write", err)
+			return taken, os.NewSyscallError("write", err)
 		}
 		n, err := unix.Splice(ends[0], nil, pipe, nil, len(part), unix.SPLICE_F_NONBLOCK)
-		if errors.Is(err, unix.EAGAIN) || err == nil && int(n) < len(part) {
-			return ErrNoRoom
+		if err != nil && !errors.Is(err, unix.EAGAIN) {
+			return taken, os.NewSyscallError("splice", err)
 		}
-		if err != nil {
-			return os.NewSyscallError("splice", err)
+		taken += max(int(n), 0)
+		if int(n) < len(part) {
+			break
 		}
 	}
-	return nil
+	return taken, nil
 }
 
 func closeBoth(ends [2]int) { _, _ = unix.Close(ends[0]), unix.Close(ends[1]) }

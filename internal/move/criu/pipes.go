@@ -1,7 +1,10 @@
 package criu
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -11,6 +14,12 @@ import (
 )
 
 // CRIU takes no more from a pipe than its size, though a splice from a socket can leave more there.
+
+func overfullPipeTrait() trait {
+	t := newTrait("pipe that holds more than its size", readOverfullPipe, refillPipe)
+	t.suffices = func(has, _ json.RawMessage) bool { return has == nil } // It has been enlarged, and refillPipe has read it back.
+	return t
+}
 
 // readOverfullPipe returns all that waits in such a pipe, for a descriptor that reads it.
 func readOverfullPipe(s subject) (data []byte, _ error) {
@@ -43,5 +52,12 @@ func refillPipe(s subject, data []byte) error {
 	if _, err := unix.Read(fd, make([]byte, len(data))); err != nil && !errors.Is(err, unix.EAGAIN) {
 		return os.NewSyscallError("read", err)
 	}
-	return splice.Fill(fd, data)
+	if _, err := splice.Fill(fd, data); err != nil {
+		return err
+	}
+	has, err := splice.Peek(fd)
+	if err == nil && !bytes.Equal(has, data) {
+		return fmt.Errorf("it has %d bytes, which are not the source's %d", len(has), len(data))
+	}
+	return err
 }

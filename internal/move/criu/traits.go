@@ -48,7 +48,7 @@ var processTraits = []trait{
 
 var descriptorTraits = []trait{
 	newTrait("locks", readLocks, takeLocks),
-	newTrait("pipe that holds more than its size", readOverfullPipe, refillPipe),
+	overfullPipeTrait(),
 	newTrait("eventfd", readCounter, setCounter),
 	newTrait("deleted file's attributes", readDeletedAttributes, setDeletedAttributes),
 	newTrait("Unix socket's attributes", readSocketAttributes, setSocketAttributes),

@@ -3,10 +3,12 @@
 package standby
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/kernelstate"
 	"perch.example/perch/internal/linux/splice"
 )
 
@@ -124,7 +126,7 @@ func (p *pipeEnd) resize(own int) error {
 	if err == nil && size != p.Size {
 		_, err = unix.FcntlInt(uintptr(own), unix.F_SETPIPE_SZ, p.Size)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, unix.EBUSY) { // Another end has had to enlarge it, or else the witness refuses it.
 		return refuse("a pipe cannot have room for %d bytes: %v", p.Size, err)
 	}
 	return nil
@@ -146,5 +148,25 @@ func (p *pipeEnd) fill(t *Standby, d *descriptor) error {
 	if waiting != 0 {
 		return refuse("descriptor %d is a FIFO that has other data here", d.FD)
 	}
-	return splice.Fill(own, p.Data)
+	isEnlarged, err := splice.Fill(own, p.Data)
+	if isEnlarged {
+		t.tree.enlargedPipes.Store(t.pipeAt(d.FD), true)
+	}
+	return err
+}
+
+// pipeAt returns what tells a descriptor's pipe from the others of the host.
+func (t *Standby) pipeAt(fd int) [2]uint64 {
+	var status unix.Stat_t
+	_ = unix.Stat(procPath(t.pid, "fd/%d", fd), &status) // It cannot fail for a pipe that a stopped process has.
+	return [2]uint64{status.Dev, status.Ino}
+}
+
+// isOfEnlargedPipe is true of the size of a pipe that could not otherwise have been given its contents.
+func (t *Standby) isOfEnlargedPipe(d kernelstate.Difference) bool {
+	if d.Entry.Class != kernelstate.Descriptor || d.Member != "object.max_usage" && d.Member != "object.ring_size" {
+		return false
+	}
+	_, isEnlarged := t.tree.enlargedPipes.Load(t.pipeAt(int(d.Entry.Number)))
+	return isEnlarged
 }

@@ -36,7 +36,9 @@ type StandbyTree struct {
 	frozen bool
 	// changedDirectories has the paths of those in which a standby has made a name.
 	changedDirectories sync.Map
-	subscribes         atomic.Bool
+	// enlargedPipes has those that are larger than their sources, as pipeAt gives them.
+	enlargedPipes sync.Map
+	subscribes    atomic.Bool
 	// decision takes whether to release it, and outcome gives the result.
 	decision chan bool
 	outcome  chan error

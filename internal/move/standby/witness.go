@@ -168,7 +168,8 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	}
 	t.snapshot = &k.own
 	if t.frozen {
-		return refuseDifferences(slices.DeleteFunc(t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen)), t.isHostLimit))
+		found := slices.DeleteFunc(t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen)), t.isHostLimit)
+		return refuseDifferences(slices.DeleteFunc(found, t.isOfEnlargedPipe))
 	}
 	return k.judgeRound(t, t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Running)))
 }

@@ -533,7 +533,7 @@ static void fifo_between_readers(void) {
 	}
 }
 
-// A splice from a socket leaves more in a pipe than its size. If memory is fragmented, the pipe only fills sooner.
+// A splice from a socket leaves more in a pipe than its size. If memory is fragmented, the pipe fills sooner, and its copy is larger.
 static void overfull_pipe(void) {
 	enum { part = 32768 };
 	static int sent[16 * part / sizeof(int)], got[16 * part / sizeof(int)];
@@ -548,7 +548,7 @@ static void overfull_pipe(void) {
 		}
 		recv(pair[0], got, part, MSG_DONTWAIT);
 		await_question();
-		CHECK(read(ends[0], got, sizeof got) == size && !memcmp(got, sent, size) && fcntl(ends[0], F_GETPIPE_SZ) == 65536);
+		CHECK(read(ends[0], got, sizeof got) == size && !memcmp(got, sent, size) && fcntl(ends[0], F_GETPIPE_SZ) >= 65536);
 	}
 }
 
