@@ -12,3 +12,4 @@ A standby's source says which ports were shared. Under CRIU the mover shares tha
 **Tests.** `TestARestoredConnectionSharesItsPortAgain`, `TestAnAcceptedConnectionBindsItsListenersPort`, and the script under both engines.
 
 **Cost.** Six more system calls for each outgoing connection. CRIU still binds the ports of those that it restores itself: all of a process with under 16, and any that are not plain. So does a connection whose handshake is under way.
+That stays open, and `criu-binds-the-ports-of-a-few-connections` is expected to fail.
