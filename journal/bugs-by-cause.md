@@ -230,6 +230,7 @@ The copy lacked something that the source had, or had it in another form.
 - [CRIU dropped a trigger for pressure](bugs/criu-drops-a-pressure-trigger.md)
 - [Whatever CRIU dropped passed, unless it was on a list](bugs/criu-drops-unlisted-state.md)
 - [A CRIU move dropped the datagrams that waited unread](bugs/criu-drops-unread-datagrams.md)
+- [CRIU dropped what a standby had refused](bugs/criu-drops-what-a-standby-has-refused.md)
 - [A CRIU move left a socket's other directory or hard link dead](bugs/criu-left-a-moved-or-linked-socket-dead.md)
 - [A CRIU move left a renamed Unix socket dead](bugs/criu-left-a-renamed-socket-dead.md)
 - [A CRIU move left a container's input and some of its processes behind](bugs/criu-left-input-and-processes-behind.md)
@@ -257,17 +258,22 @@ The copy lacked something that the source had, or had it in another form.
 - [A move dropped what a thread had asked of its processor](bugs/move-drops-processor-settings.md)
 - [A move dropped more of a process's state](bugs/move-drops-small-state.md)
 - [A move forgot the error that followed unread messages](bugs/move-forgets-a-peers-restart.md)
+- [A move gave a fault's handler the wrong cause](bugs/move-gives-a-faults-handler-the-wrong-cause.md)
 - [A move gave some open files an administrator's rights](bugs/move-gives-open-files-more-rights.md)
 - [A move hid a failed write from `fsync`](bugs/move-hides-a-failed-write-from-fsync.md)
 - [A watch misses what others do to its files during the freeze](bugs/move-hides-the-freezes-file-events.md)
 - [An area that had been divided never became one again](bugs/move-keeps-a-divided-area-apart.md)
+- [A move lost the `SIGIO` that a writer waited for](bugs/move-loses-the-sigio-that-a-writer-waits-for.md)
 - [A move made a read-only bind writable](bugs/move-makes-a-read-only-bind-writable.md)
 - [A move made a server take its file for another](bugs/move-makes-a-server-take-its-file-for-another.md)
 - [After a move, `dlopen` gave another library](bugs/move-makes-dlopen-give-another-library.md)
 - [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
 - [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
 - [A move turned an urgent byte into an ordinary one](bugs/move-sent-urgent-data-as-ordinary.md)
+- [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
+- [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
+- [A move used up a proxy's outgoing ports](bugs/move-uses-up-a-proxys-outgoing-ports.md)
 - [A moved JVM could not end its children](bugs/moved-jvm-cannot-kill-its-child.md)
 - [What a moved pod made under its old UID was collected](bugs/moved-pod-loses-what-it-makes.md)
 - [A moved socket reneged on its selective acknowledgements](bugs/moved-socket-reneges.md)
@@ -832,10 +838,4 @@ The entry collects unrelated bugs, or its cause was never traced.
 
 These entries have no line in the list of labels.
 
-- [CRIU dropped what a standby had refused](bugs/criu-drops-what-a-standby-has-refused.md)
-- [A move gave a fault's handler the wrong cause](bugs/move-gives-a-faults-handler-the-wrong-cause.md)
-- [A move lost the `SIGIO` that a writer waited for](bugs/move-loses-the-sigio-that-a-writer-waits-for.md)
-- [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
-- [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
-- [A move used up a proxy's outgoing ports](bugs/move-uses-up-a-proxys-outgoing-ports.md)
 - [A standby dropped a deleted file's room, and could leave its name](bugs/standby-mishandles-a-deleted-file.md)

@@ -105,6 +105,7 @@ criu-dropped-more-in-silence: not-carried
 criu-drops-a-pressure-trigger: not-carried
 criu-drops-unlisted-state: not-carried
 criu-drops-unread-datagrams: not-carried
+criu-drops-what-a-standby-has-refused: not-carried
 criu-freezes-a-spawning-container: platform
 criu-froze-a-container-with-a-stopped-process: platform
 criu-gaps: several
@@ -350,6 +351,7 @@ move-fails-a-connect-that-has-succeeded: side-effect
 move-forgets-a-peers-restart: not-carried
 move-from-0-5-drops-a-workers-lock: releases
 move-from-0-5-empties-address-labels: releases
+move-gives-a-faults-handler-the-wrong-cause: not-carried
 move-gives-open-files-more-rights: not-carried
 move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
@@ -359,6 +361,7 @@ move-loses-a-file-of-podman-cp: race
 move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
 move-loses-a-timer-that-is-due: race
+move-loses-the-sigio-that-a-writer-waits-for: not-carried
 move-makes-a-read-only-bind-writable: not-carried
 move-makes-a-server-take-its-file-for-another: not-carried
 move-makes-dlopen-give-another-library: not-carried
@@ -369,14 +372,17 @@ move-names-a-unix-client: side-effect
 move-reopens-a-containers-ended-input: not-carried
 move-repeats-a-zombies-sigchld: side-effect
 move-sent-urgent-data-as-ordinary: not-carried
+move-silences-a-signalfd-in-an-inherited-epoll-set: not-carried
 move-silences-a-signalfd: side-effect
 move-splits-descriptors-that-two-containers-share: not-carried
 move-still-disturbs-a-program: side-effect
 move-stops-a-timerfd-that-is-due: guess
 move-swaps-overwritten-data-under-a-mapping: missed-case
 move-swells-a-tasks-memory: side-effect
+move-tears-a-line-of-a-proc-file: not-carried
 move-tells-a-parent-of-its-childs-stop: side-effect
 move-to-a-host-of-0-5-drops-a-lock: releases
+move-uses-up-a-proxys-outgoing-ports: not-carried
 moved-jvm-cannot-kill-its-child: not-carried
 moved-pod-keeps-its-old-memory-limit: platform
 moved-pod-loses-what-it-makes: not-carried

@@ -82,9 +82,9 @@ bugs:
       While the cluster version is 0.7, a `podman cp` that meets a move's freeze or a cold move's stop can succeed and lose its file. So can one under a storage driver other than overlay, or if the agent restarts in the freeze. Copy files after the move.
     scripts: [move-in-mid-upgrade-loses-a-file-of-podman-cp]
   - name: files-get-new-inode-numbers
-    kind: wrong answer
+    kind: lost data
     text: >-
-      A moved file has new device and inode numbers. So after a live move `tail -F` ships its whole log again, and a `find` that was under way stops with an error. Move such tasks cold.
+      A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files, directories, and an interpreter's objects. Such a program can take its own file for another: `tail -F` ships its log again, `find` stops, and one that keys its locks by those numbers can lose data. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
@@ -187,16 +187,6 @@ bugs:
     text: >-
       After CRIU has moved a task that is not root's, its sockets and pipes belong to root. A new worker cannot then share its `SO_REUSEPORT` port, nor open `/dev/stdout`.
     stock: [criu-gives-a-users-sockets-and-pipes-to-root]
-  - name: move-uses-up-a-proxys-outgoing-ports
-    kind: wrong answer
-    text: >-
-      A moved connection keeps its local port from all other destinations, so a proxy with tens of thousands can get `EADDRNOTAVAIL`.
-    scripts: [move-uses-up-a-proxys-outgoing-ports]
-  - name: move-gives-a-faults-handler-the-wrong-cause
-    kind: wrong answer
-    text: >-
-      If a freeze comes between a page fault and its `SIGSEGV` handler, the handler's context has the wrong trap, error code and address.
-    scripts: [move-gives-a-faults-handler-the-wrong-cause]
   - name: move-tears-a-line-of-a-proc-file
     kind: wrong answer
     text: >-
@@ -273,6 +263,11 @@ bugs:
       If one of several gateways stalls and wakes, an outside server that has sent SYN cookies can read a request twice, on a connection that another gateway opened. Give the server a backlog that fits its bursts.
     tests:
       - {package: internal/agent, name: TestAGatewayThatHasStalledSendsNoAcknowledgedSegment}
+  - name: criu-binds-the-ports-of-a-few-connections
+    kind: wrong answer
+    text: >-
+      After a move by CRIU, a process with under 16 connections keeps their ephemeral ports from other destinations, so with a very small range of ports `connect` can fail.
+    scripts: [criu-binds-the-ports-of-a-few-connections]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -285,16 +280,6 @@ bugs:
     tests:
       - {package: internal/move/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
       - {package: internal/move/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
-  - name: move-silences-a-signalfd-in-an-inherited-epoll-set
-    kind: crash or hang
-    text: >-
-      A worker that has added a signalfd to an epoll set which its parent also holds hears no more signals after a live move.
-    scripts: [move-silences-a-signalfd-in-an-inherited-epoll-set]
-  - name: move-loses-the-sigio-that-a-writer-waits-for
-    kind: crash or hang
-    text: >-
-      A writer that waits for `SIGIO` after `EAGAIN` never gets it after a live move.
-    scripts: [move-loses-the-sigio-that-a-writer-waits-for]
   - name: replaced-node-with-a-new-address-never-gets-ready
     kind: crash or hang
     text: >-
@@ -345,6 +330,11 @@ bugs:
     text: >-
       If `perch` is installed outside the system's directories, as in `/opt`, no program moves between hosts with different builds, though a dry run passes. Install it in `/usr/local/bin`.
     scripts: [upgrade-pins-programs-where-perch-is-not-in-usr]
+  - name: move-loses-a-unix-writers-sigio
+    kind: crash or hang
+    text: >-
+      A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
+    scripts: [move-loses-a-unix-writers-sigio]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -567,16 +557,6 @@ bugs:
     text: >-
       The move of a program of 1 GiB takes up to 59 MiB more at its source, where it should take at most 48. Drains of containers have taken 324 to 700 MiB, where they should take 128.
     scripts: [criu-move-holds-a-second-copy]
-  - name: move-drops-a-deleted-files-reserved-room
-    kind: other promise
-    text: >-
-      A deleted file loses the room that `posix_fallocate` reserved for it.
-    scripts: [move-drops-a-deleted-files-reserved-room]
-  - name: killed-mover-leaves-a-deleted-files-name-on-the-target
-    kind: other promise
-    text: >-
-      If the target's mover is killed while it makes a deleted file again, that file's name stays there, and later moves to the host are refused. Remove it.
-    scripts: [killed-mover-leaves-a-deleted-files-name-on-the-target]
   - name: move-drops-memory-high-and-limits-on-disks
     kind: other promise
     text: >-
