@@ -20,15 +20,17 @@ Only a count that the task does not explain leads to a search of `/proc`, and th
 No search had ever seen those.
 
 A count misses one kind of writer that the search found: a process that has a descriptor for the task's own open, by `fork` or over a socket. So the rounds before the freeze also compare each open file's references with the task's, and search if there are more.
-The freeze cannot, since the dump has such descriptors.
+The freeze at first did not, since a dump has such descriptors too, and a review of the records listed that gap as `late-writer-is-still-missed`.
+The fear of a search in every freeze was a wrong guess. In 24 moves of a container with one open log, half by each engine, the freeze never found a reference too many. So it now compares them too, three times before it searches.
+A task whose files the kernel also holds, as an io_uring's registered files, pays for one search in its freeze. That has not been measured in a drain.
 
 **What still searches.** A named pipe; a file on the target that is locked, or that another program may read; a volume that is about to be deleted; a kernel that cannot count; and a region with over 2,000 files, if asking about each would take longer.
 Containers' mounts are still read from `/proc`, for each mount namespace.
 
 **What no look cures.** A process may open the file after the freeze has asked. Its writes then reach the stale copy, exactly as those of a process that opens it a moment after the commit. A move back refuses to replace that copy.
-A process that is handed the task's own descriptor after the last round before the freeze is missed too.
+That keeps `late-writer-is-still-missed` open, and `TestAWriterThatComesAfterTheFreezesLookLosesNothing` shows it. A later look only moves the instant. What is left to try is to make the source's copy immutable, so that such a writer fails. Every user would then have to undo that to delete it.
 
-**Tests.** That test, `TestATasksOwnWritersCostNoSearch`, `TestAWriterThatSharesTheTasksOpenIsSeen`, `TestAWriterThatNoProcessShowsIsSeenInTheFreeze`, and those of package `inodes`.
-The last of the four failed at first: on a machine with few processes, a search was always "quicker", and so the kernel was never asked. Hence the floor of 2,000 files.
+**Tests.** That test, `TestATasksOwnWritersCostNoSearch`, `TestAWriterThatSharesTheTasksOpenIsSeen`, `TestAWriterThatIsHandedTheTasksOpenLateIsSeen`, `TestAWriterThatNoProcessShowsIsSeenInTheFreeze`, and those of package `inodes`.
+The last that is named failed at first: on a machine with few processes, a search was always "quicker", and so the kernel was never asked. Hence the floor of 2,000 files.
 
 **Cost.** 3.6 µs for each file, against an estimated 10 for a lease, and 27 µs to list a small process. Loading the programs takes 19 ms on each host, before the freeze.

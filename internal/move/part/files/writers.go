@@ -57,6 +57,9 @@ func (u *users) writer(path string, s status) string {
 	case noOthers:
 		return ""
 	case perhapsInherited:
+		if u.frozen { // The descriptor may have been handed over since the last search.
+			return u.currentSearch().writers[s.id()]
+		}
 		return u.recentSearch().writers[s.id()]
 	case uncounted:
 		return u.currentSearch().writers[s.id()]
@@ -107,8 +110,10 @@ func (u *users) countWriters(path string) writerCount {
 		switch {
 		case err != nil:
 			return uncounted
-		case u.held.IsAll(w) && !u.frozen && u.held.MayBeShared(w): // in the freeze, the dump has the task's descriptors
-			return perhapsInherited
+		case u.held.IsAll(w) && u.held.MayBeShared(w):
+			if !u.frozen || try == recounts { // A dump borrows the task's descriptors for a moment, which must not cost the freeze a search.
+				return perhapsInherited
+			}
 		case u.held.IsAll(w):
 			return noOthers
 		case try == recounts:

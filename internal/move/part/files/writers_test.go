@@ -96,11 +96,24 @@ func TestAWriterThatIsHandedTheTasksOpenLateIsSeen(t *testing.T) {
 	must(t, m.step(false))
 	start(nil)
 	must(t, log.Close())
-	var symptom error
-	if m.step(true) == nil {
-		symptom = errors.New("the move went on")
-	}
+	refused(t, m.step(true), "(sleep) also uses")
 	m.abort(t)
+}
+
+func TestAWriterThatComesAfterTheFreezesLookLosesNothing(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "log", "one")
+	m := begin(a, b)
+	must(t, m.step(false), m.step(true))
+	unwritten := os.WriteFile(a.dir+"/log", []byte("two"), 0o600)
+	m.commit(t)
+	got, err := os.ReadFile(b.dir + "/log")
+	must(t, err)
+	var symptom error
+	if unwritten == nil && string(got) != "two" {
+		symptom = errors.New("its write has reached only the stale copy")
+	}
 	known.Fails(t, "late-writer-is-still-missed", symptom)
 }
 
