@@ -287,6 +287,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A small tmpfs lost a pipe's link and a socket's file](bugs/small-tmpfs-loses-a-pipes-link-and-a-socket.md)
 - [After a live move, SQLite lost commits or turned read-only](bugs/sqlite-does-not-know-its-copy.md)
 - [Memory that was copied ahead could arrive in another shape](bugs/staged-memory-changes-its-shape.md)
+- [A standby dropped a deleted file's room, and could leave its name](bugs/standby-mishandles-a-deleted-file.md)
 - [A TCP sender that moved within its machine during an outage slept on after it](bugs/tcp-slept-after-a-move-within-a-machine.md)
 - [A moved socket slept at a shut window](bugs/tcp-stalls-after-an-agents-restart-and-moves.md)
 - [After a move, only one thread could link a file from `O_TMPFILE`](bugs/thread-cannot-link-an-unnamed-file-by-its-descriptor.md)
@@ -833,9 +834,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [A standby dropped a deleted file's room, and could leave its name](bugs/standby-mishandles-a-deleted-file.md)

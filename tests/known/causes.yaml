@@ -652,6 +652,7 @@ stalled-readers-slow-a-server: timer
 stand-in-is-the-oom-killers-choice: side-effect
 standby-flips-a-bit-in-a-former-stack: side-effect
 standby-keeps-dropped-pages-of-a-file: platform
+standby-mishandles-a-deleted-file: not-carried
 standby-swells-unmeasured: missed-case
 standbys-freeze-trusts-what-was-read-before-the-copy: race
 start-fails-silently: interface

@@ -17,7 +17,7 @@ bugs:
   - name: move-can-still-cut-a-transfer-short
     kind: lost data
     text: >-
-      A blocked `write` that is partly done returns a short count if its mover is killed just as it stops that thread, or if the thread then gets no processor for 10 s. So do [a few rare calls](journal/bugs/stop-cuts-a-transfer-short.md#what-remains) at any live move, such as `pwritev2` to a pipe. A program that ignores the count loses the rest. Write the rest, as after any signal.
+      A blocked `write` that is partly done returns a short count if its mover is killed just as it stops that thread, or if the thread then gets no processor for 10 s. So do [a few rare calls](journal/bugs/stop-cuts-a-transfer-short.md#what-remains) at any live move, such as `recvmsg` with `MSG_WAITALL` and room for descriptors. A program that ignores the count loses the rest. Write the rest, as after any signal.
     tests:
       - {package: internal/linux/trace, name: TestATransferSurvivesATracerThatEndsAtOnce}
       - {package: internal/linux/trace, name: TestAStopCutsNoRareTransferShort}
@@ -40,42 +40,12 @@ bugs:
   - name: cold-move-empties-a-containers-tmpfs
     kind: lost data
     text: >-
-      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does, even if it aborts after the stop. Keep such files in a volume.
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does. So does one that aborts after the stop, except that Podman's containers then keep [most tmpfs mounts](docs/reference/files.md). Keep such files in a volume.
     scripts:
       - cold-move-empties-a-containers-tmpfs
       - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: move-leaves-an-overlay-mounts-files-behind
-    kind: lost data
-    text: >-
-      A containerd container's mount that is neither a bind nor a tmpfs, such as an overlay, stays behind. The moved container sees the target's directories.
-    scripts: [move-leaves-an-overlay-mounts-files-behind]
-  - name: cold-move-swaps-a-podman-secret
-    kind: lost data
-    text: >-
-      After a cold move a Podman container has the target's secret of that name in place of its own.
-    scripts: [cold-move-swaps-a-podman-secret]
-  - name: move-shrinks-an-enlarged-dev-shm
-    kind: lost data
-    text: >-
-      A `/dev/shm` that was enlarged by a remount has its first size after a live move, so a program that has mapped more dies of `SIGBUS`.
-    scripts: [move-shrinks-an-enlarged-dev-shm]
-  - name: containerd-move-drops-what-a-logger-has-yet-to-read
-    kind: lost data
-    text: >-
-      What a containerd container's `binary://` logger has yet to read is lost in a move.
-    scripts: [containerd-move-drops-what-a-logger-has-yet-to-read]
-  - name: claim-named-like-a-configmap-is-never-proved-shared
-    kind: lost data
-    text: >-
-      A pod's claim whose volume has the name of one of its ConfigMap volumes is not proved to be shared, so the moved pod can find an empty directory.
-    scripts: [claim-named-like-a-configmap-is-never-proved-shared]
-  - name: restart-between-hops-gives-a-pod-another-name-for-good
-    kind: lost data
-    text: >-
-      If a StatefulSet's container restarts between its two hops, it keeps the twin's name in its `metadata.name` variable, and may not find its data.
-    scripts: [restart-between-hops-gives-a-pod-another-name-for-good]
   - name: move-in-mid-upgrade-loses-a-file-of-podman-cp
     kind: lost data
     text: >-
@@ -86,6 +56,12 @@ bugs:
     text: >-
       A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files, directories, and an interpreter's objects. Such a program can take its own file for another: `tail -F` ships its log again, `find` stops, and one that keys its locks by those numbers can lose data. Move such tasks cold.
     scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
+  - name: late-writer-is-still-missed
+    kind: lost data
+    text: >-
+      A process outside a task writes to the source's stale copy of its file if it opens that file during the freeze or later. Stop such writers before a move.
+    tests:
+      - {package: internal/move/part/files, name: TestAWriterThatComesAfterTheFreezesLookLosesNothing}
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -222,36 +198,11 @@ bugs:
     text: >-
       A dry run calls a program `cold` though the target lacks the directory in which it was started. The drain then restarts it three times, and moves nothing. Create that directory there.
     scripts: [drain-restarts-a-program-that-its-target-cannot-start]
-  - name: services-members-get-one-anothers-answers
-    kind: wrong answer
-    text: >-
-      Perch's translation of UDP Services can give an answer the wrong sender, or drop it. That takes a socket that talks both to a Service and to its pods, or to two Services of one pod, or that is connected and names the Service again.
-    scripts: [services-members-get-one-anothers-answers, connected-udp-socket-loses-a-services-answers, answer-comes-from-another-service-of-the-same-pod]
   - name: move-changes-a-programs-host-name
     kind: wrong answer
     text: >-
       A program of `perch run` has the target's host name after a move, so it no longer finds files that it keeps under that name.
     scripts: [move-changes-a-programs-host-name]
-  - name: pod-move-opens-a-claims-private-files
-    kind: wrong answer
-    text: >-
-      The move of a pod with an `fsGroup` widens the modes of the files on its shared claim. Set `fsGroupChangePolicy: OnRootMismatch`.
-    scripts: [pod-move-opens-a-claims-private-files]
-  - name: pod-move-swaps-a-read-only-subpath
-    kind: wrong answer
-    text: >-
-      A pod's read-only `subPath` shows other files after a move, if its source has been replaced since the pod started.
-    scripts: [pod-move-swaps-a-read-only-subpath]
-  - name: move-refills-an-emptied-volume-from-its-image
-    kind: wrong answer
-    text: >-
-      In a move, Podman treats a volume that has a device as new. It fills an emptied one from the image, and Podman 4 resets its owner and mode at the next restart.
-    scripts: [move-refills-an-emptied-volume-from-its-image, restart-resets-the-owner-of-a-moved-volume-with-a-device]
-  - name: moved-pod-with-a-dot-cannot-resolve-its-host-name
-    kind: wrong answer
-    text: >-
-      A moved pod whose name has a dot cannot look up its own host name once its container has restarted.
-    scripts: [moved-pod-with-a-dot-cannot-resolve-its-host-name]
   - name: sources-bad-disk-is-blamed-on-every-target
     kind: wrong answer
     text: >-
@@ -268,6 +219,16 @@ bugs:
     text: >-
       After a move by CRIU, a process with under 16 connections keeps their ephemeral ports from other destinations, so with a very small range of ports `connect` can fail.
     scripts: [criu-binds-the-ports-of-a-few-connections]
+  - name: pod-move-opens-a-claim-whose-root-is-private
+    kind: wrong answer
+    text: >-
+      If a pod with an `fsGroup` has changed the group of its shared claim's root, or narrowed its mode, a move widens the modes of the files there. Keep private files in a subdirectory.
+    scripts: [pod-move-opens-a-claim-whose-root-is-private]
+  - name: answer-comes-from-another-service-of-the-same-pod
+    kind: wrong answer
+    text: >-
+      If one UDP socket asks two Services that lead to the same pod and port, both answers seem to come from the later one. Annotate one with `perch.example/translate: "false"`.
+    scripts: [answer-comes-from-another-service-of-the-same-pod]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
