@@ -45,6 +45,9 @@ func (c *Container) adopt(m *member, b bundle) (err error) {
 		if err := m.takeLimits(b); err != nil {
 			return err
 		}
+		if err := m.resizeBoundTmpfs(); err != nil {
+			return err
+		}
 	}
 	// runc would refuse these, as it runs in that namespace and takes it for the host's. Settings has their present values.
 	maps.DeleteFunc(m.Config.Linux.Sysctl, func(name, _ string) bool {

@@ -18,6 +18,7 @@ import (
 
 	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -39,6 +40,8 @@ type Container struct {
 	alone   func() error // says in the freeze whether another has come since
 	known   bool         // a move began in this process, so the members are right
 	cold    bool
+	// targetLacksSecrets says that the target may be of 0.7, which has no place for a secret in a cold move.
+	targetLacksSecrets bool
 }
 
 // description is a task's preface. The first container's fields are at the top, where release 0.4 has them.
@@ -78,7 +81,7 @@ func (c *Container) trees() (trees []Tree) {
 	for i, m := range c.members {
 		trees = append(trees, Tree{
 			Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit(),
-			awaitLog: m.awaitLogger, record: m.record,
+			awaitLog: func(ctx context.Context) error { return m.awaitLog(ctx, c.cold) }, record: m.record,
 		})
 	}
 	return trees
@@ -98,7 +101,7 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil || m.byStandby }) { // a check has come in mid-move
 		return c.trees(), nil
 	}
-	c.cold = t.Cold
+	c.cold, c.targetLacksSecrets = t.Cold, version.Number(t.Version) < version.V8
 	if c.members, err = c.find(ctx, t); err != nil {
 		return nil, err
 	}
@@ -219,7 +222,7 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 		}
 		c.members = append(c.members, m)
 	}
-	c.known, c.cold = true, t.Cold
+	c.known, c.cold, c.targetLacksSecrets = true, t.Cold, false
 	return c.trees(), nil
 }
 

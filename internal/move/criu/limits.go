@@ -167,6 +167,9 @@ func (b bundle) updateLimits(pid int, id string) error {
 
 // checkLimitsUnchanged fails if the container no longer has those that updateLimits found, which the target has been given.
 func (b bundle) checkLimitsUnchanged(pid int) error {
+	if err := b.checkBoundTmpfsUnchanged(); err != nil {
+		return err
+	}
 	now := bundle{Config: &specs.Spec{Linux: &specs.Linux{CgroupsPath: b.Config.Linux.CgroupsPath}}}
 	if err := convert(b.Config.Linux.Resources, &now.Config.Linux.Resources); err != nil {
 		return err

@@ -31,6 +31,8 @@ type bundle struct {
 	// Stdio is runc's note of what its input and output were at its start.
 	Stdio []string     `json:"stdio,omitempty"`
 	Tmpfs []largeTmpfs `json:"tmpfs,omitempty"`
+	// BoundTmpfs has, by their destinations, the present limits of each tmpfs that the runtime has mounted for it on the machine.
+	BoundTmpfs map[string]tmpfsLimits `json:"boundTmpfs,omitempty"`
 	// NoKeyring says that a container which a standby carries has no session keyring of its own, as after a move by CRIU.
 	NoKeyring bool `json:"noKeyring,omitempty"`
 }
@@ -44,6 +46,8 @@ type member struct {
 	home    string            // the bundle that it is started from here
 	// ours is false for an id that is yet to be started here, since a container that has it is another's.
 	ours bool
+	// logPipes are the descriptors from which a logging binary of containerd's reads its output, at the source.
+	logPipes []descriptor
 	// podsMemory is a pause container's /dev/shm, once a move has begun to carry that.
 	podsMemory string
 
@@ -94,6 +98,12 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 		return err
 	}
 	if m.logger, err = m.findLogger(); err != nil {
+		return err
+	}
+	if m.logPipes, err = m.findLogPipes(); err != nil {
+		return err
+	}
+	if err := m.noteBoundTmpfs(); err != nil {
 		return err
 	}
 	return m.updateLimits(m.root, state.ID)

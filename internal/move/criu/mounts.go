@@ -48,10 +48,14 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			} else if mount.Source == m.boundSharedMemory() { // which another member's restore may be using by the time of this one's
 				tree.Allocate = m.podCharger.allocate
 			}
+			if err := checkMountType(mount); err != nil {
+				return nil, err
+			}
 			if err := m.checkMounted(view, i, tree); err != nil {
 				return nil, err
 			}
-			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
+			remade := c.cold && tree.Kind == files.Own && !c.carriesSecret(m, mount) // by the runtime, at each start
+			if runc.IsBind(mount) && !remade {
 				add(tree)
 			}
 		}
@@ -75,6 +79,25 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		}
 	}
 	return all, nil
+}
+
+// checkMountType fails for a mount whose files a move would neither copy nor prove to be shared, such as an overlay or a disk.
+// The target would mount its own by the same options.
+func checkMountType(mount specs.Mount) error {
+	inMemory := mount.Type == "tmpfs" || mount.Type == "ramfs"
+	if runc.IsBind(mount) || inMemory || files.IsKernelType(mount.Type) || slices.Contains(mount.Options, "remount") {
+		return nil
+	}
+	return &files.Obstacle{
+		Reason: fmt.Sprintf("the container has a mount of the type %q at %s, whose files would stay behind", mount.Type, mount.Destination),
+		Remedy: "mount that on the host, and give it to the container as a bind mount",
+	}
+}
+
+// carriesSecret reports whether a mount is a secret of Podman's that a cold move must copy. Podman writes a secret's file only
+// as it creates the container, so the target's has the value that the secret has there.
+func (c *Container) carriesSecret(m *member, mount specs.Mount) bool {
+	return !c.targetLacksSecrets && strings.HasSuffix(filepath.Dir(mount.Source), "/"+m.ID+"/userdata/secrets")
 }
 
 // podsSharedMemory returns the directory of a pause container's /dev/shm, or nothing. That outlasts the pod's other

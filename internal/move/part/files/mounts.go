@@ -18,7 +18,10 @@ var kernelTypes = []string{
 // remoteTypes are known to have a server, which may not answer. Whether files may be copied is for [RemoteStorage] to say.
 var remoteTypes = []string{"9p", "afs", "beegfs", "ceph", "cifs", "fuse", "gfs2", "gpfs", "lustre", "nfs", "nfs4", "ocfs2", "smb3", "virtiofs", "wekafs"}
 
-func isKernels(m *mountinfo.Info) bool { return slices.Contains(kernelTypes, m.FSType) }
+func isKernels(m *mountinfo.Info) bool { return IsKernelType(m.FSType) }
+
+// IsKernelType reports whether a type of file system only shows a machine's state.
+func IsKernelType(fsType string) bool { return slices.Contains(kernelTypes, fsType) }
 
 func isRemote(m *mountinfo.Info) bool {
 	family, _, _ := strings.Cut(m.FSType, ".")
