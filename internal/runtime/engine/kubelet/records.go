@@ -15,6 +15,8 @@ import (
 type record struct {
 	Env      []string          `json:"env"`
 	SubPaths map[string]string `json:"subPaths,omitempty"`
+	// OtherSubPaths are those of volumes other than emptyDirs. An agent of 0.7 neither sends nor reads them.
+	OtherSubPaths map[string]string `json:"otherSubPaths,omitempty"`
 	// Versions are by their volumes' names. An agent of 0.6 neither sends nor reads them.
 	Versions map[string]version `json:"versions,omitempty"`
 }
@@ -34,7 +36,8 @@ func (Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 	all := map[string]record{ofPod: {Versions: versions}}
 	return all, eachContainer(n, func(c transit.Container, r *wrapper.Record) error {
 		env, _, err := pod.Bundle(r.Dir()).Environment()
-		all[c.Name] = record{Env: env, SubPaths: c.SubPaths}
+		ofEmptyDirs, others := splitSubPaths(c.SubPaths)
+		all[c.Name] = record{Env: env, SubPaths: ofEmptyDirs, OtherSubPaths: others}
 		return err
 	})
 }
@@ -54,6 +57,9 @@ func (Engine) Import(_ context.Context, n *transit.Note, records []byte, _ func(
 			return fmt.Errorf("the source sent no record of container %s; upgrade its agent", c.Name)
 		}
 		if err := checkSubPaths(c.Name, theirs.SubPaths, c.SubPaths); err != nil {
+			return err
+		}
+		if err := checkSubPaths(c.Name, theirs.OtherSubPaths, c.SubPaths); err != nil {
 			return err
 		}
 		return pod.Bundle(r.Dir()).SetEnvironment(theirs.Env)

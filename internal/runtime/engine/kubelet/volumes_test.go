@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -64,6 +65,63 @@ func TestATwinMustBindTheSameSubPath(t *testing.T) {
 	for root, same := range map[string]bool{ofPod + "/current": true, "/current": true, ofPod + "/earlier": false, "/earlier": false} {
 		if err := checkSubPaths("c", bound("pod", root), twin); same != (err == nil) {
 			t.Errorf("%s: %v", root, err)
+		}
+	}
+}
+
+// sortSubPathOf sorts a subPath, with one file, of a pod whose claim is a CSI volume called v. The pod has some other volumes
+// too. The claim is the directory /share of device 2, and the pod's directory is on device 1.
+func sortSubPathOf(t *testing.T, others []string, device int, root, option, content string) (transit.Container, map[string]string) {
+	t.Helper()
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	dir := top + "/pods/uid"
+	source, claim := dir+"/volume-subpaths/v/c/0", dir+"/volumes/"+csi+"/v/mount"
+	err = errors.Join(err, os.MkdirAll(claim, 0o700), os.MkdirAll(source, 0o700), os.WriteFile(source+"/file", []byte(content), 0o600))
+	for _, plugin := range others {
+		err = errors.Join(err, os.MkdirAll(dir+"/volumes/"+plugin+"/v", 0o700))
+	}
+	v := volumes{mounts: func() ([]*mountinfo.Info, error) {
+		return []*mountinfo.Info{{Major: 1, Mountpoint: top, Root: "/"}, {Major: 2, Mountpoint: claim, Root: "/share"}, {Major: device, Mountpoint: source, Root: root}}, nil
+	}}
+	var c transit.Container
+	if err := errors.Join(err, v.sort(&c, "uid", []specs.Mount{{Source: source, Destination: "/at", Options: []string{option}}})); err != nil {
+		t.Fatal(err)
+	}
+	return c, v.carried()
+}
+
+func TestASubPathIsToldFromAnotherVolumeOfItsName(t *testing.T) {
+	for _, plugin := range copiedPlugins {
+		if c, carried := sortSubPathOf(t, []string{plugin}, 2, "/share/db", "rw", ""); len(c.Claims) != 1 || len(carried) != 1 {
+			t.Errorf("a claim's, beside %s: the claims are %v, and %v are carried", plugin, c.Claims, carried)
+		}
+		if c, _ := sortSubPathOf(t, []string{plugin}, 1, "/pods/uid/volumes/"+plugin+"/v/db", "rw", ""); len(c.Provided) != 1 {
+			t.Errorf("that of %s, beside a claim: the claims are %v", plugin, c.Claims)
+		}
+	}
+}
+
+func TestATwinMustReadTheSameThroughAReadOnlySubPath(t *testing.T) {
+	ofClaim := func(root string) map[string]string {
+		c, _ := sortSubPathOf(t, nil, 2, root, "ro", "")
+		return c.SubPaths
+	}
+	ofConfigMap := func(written, content string) map[string]string {
+		c, _ := sortSubPathOf(t, apiPlugins[:1], 1, "/pods/uid/volumes/"+apiPlugins[0]+"/v/.."+written+"/key", "ro", content)
+		return c.SubPaths
+	}
+	for name, c := range map[string]struct {
+		pod, twin map[string]string
+		same      bool
+	}{
+		"one release":     {ofClaim("/share/1"), ofClaim("/share/1"), true},
+		"a later release": {ofClaim("/share/1"), ofClaim("/share/2"), false},
+		"one value":       {ofConfigMap("then", "first"), ofConfigMap("now", "first"), true},
+		"a later value":   {ofConfigMap("then", "first"), ofConfigMap("now", "second"), false},
+	} {
+		ofEmptyDirs, others := splitSubPaths(c.pod)
+		if err := checkSubPaths("c", others, c.twin); c.same != (err == nil) || len(ofEmptyDirs) > 0 {
+			t.Errorf("%s: %v, and 0.7 is sent %v", name, err, ofEmptyDirs)
 		}
 	}
 }
