@@ -10,6 +10,8 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"perch.example/perch/kubernetes/api"
 )
 
 // This file has the parts of a pod's spec that the API server or kubelet would work out differently for its twin.
@@ -98,4 +100,74 @@ func pinSubPaths(c *corev1.Container, p *corev1.Pod) {
 func hasLessMemory(c, twin corev1.Container) bool {
 	was, is := c.Resources.Limits.Memory(), twin.Resources.Limits.Memory()
 	return !is.IsZero() && (was.IsZero() || is.Cmp(*was) < 0)
+}
+
+// lastingNameKey has, on a first hop's twin, the name that its pod gets back. Unlike api.NameKey, it is there from the start.
+const lastingNameKey = "perch.example/lasting-name"
+
+const namePath, lastingNamePath = "metadata.name", "metadata.annotations['" + lastingNameKey + "']"
+
+// pinName makes the downward API give a first hop's twin the name of its pod. A container that restarted between the hops
+// would otherwise take the temporary name for its own, and keep it through the second hop.
+func pinName(twin *corev1.Pod, name string) {
+	twin.Annotations[lastingNameKey] = name
+	replaceFieldPath(&twin.Spec, namePath, lastingNamePath)
+}
+
+// replaceFieldPath makes the variables and files that have one of a pod's fields have another.
+func replaceFieldPath(spec *corev1.PodSpec, from, to string) {
+	replace := func(field *corev1.ObjectFieldSelector) {
+		if field != nil && field.FieldPath == from {
+			field.FieldPath = to
+		}
+	}
+	for _, c := range slices.Concat(spec.InitContainers, spec.Containers) {
+		for _, e := range c.Env {
+			if e.ValueFrom != nil {
+				replace(e.ValueFrom.FieldRef)
+			}
+		}
+	}
+	var files []corev1.DownwardAPIVolumeFile
+	for _, v := range spec.Volumes {
+		if v.DownwardAPI != nil {
+			files = append(files, v.DownwardAPI.Items...)
+		}
+		if v.Projected == nil {
+			continue
+		}
+		for _, source := range v.Projected.Sources {
+			if source.DownwardAPI != nil {
+				files = append(files, source.DownwardAPI.Items...)
+			}
+		}
+	}
+	for _, f := range files {
+		replace(f.FieldRef)
+	}
+}
+
+// keepHostName has kubelet put a pod's host name in its twin's /etc/hosts, which it writes again at each start of a container.
+func keepHostName(twin *corev1.PodSpec, p *corev1.Pod) {
+	if p.Spec.Hostname != "" {
+		return
+	}
+	name := strings.TrimRight(p.Name[:min(len(p.Name), maxLabel)], "-.")
+	if !strings.Contains(name, ".") { // which that field cannot have
+		twin.Hostname = name
+		return
+	}
+	hasAlias := slices.ContainsFunc(twin.HostAliases, func(a corev1.HostAlias) bool { return a.IP == p.Status.PodIP })
+	if hasMoved := p.Annotations[api.FromKey] != ""; hasMoved && hasAlias { // with the name that it had first
+		return
+	}
+	twin.HostAliases = append(twin.HostAliases, corev1.HostAlias{IP: p.Status.PodIP, Hostnames: []string{name}})
+}
+
+// keepModes stops a twin's kubelet from applying the fsGroup again to every file of a claim that the running pod uses.
+func keepModes(twin *corev1.PodSpec) {
+	hasClaim := slices.ContainsFunc(twin.Volumes, func(v corev1.Volume) bool { return v.PersistentVolumeClaim != nil })
+	if s := twin.SecurityContext; hasClaim && s != nil && s.FSGroup != nil {
+		s.FSGroupChangePolicy = new(corev1.FSGroupChangeOnRootMismatch)
+	}
 }

@@ -71,3 +71,53 @@ func TestATwinGetsWhatWasWorkedOutForItsPod(t *testing.T) {
 		t.Errorf("with a new limit, the difference is %q", got)
 	}
 }
+
+func TestAPodKnowsItsOwnNameBetweenHops(t *testing.T) {
+	name := func() *corev1.ObjectFieldSelector { return &corev1.ObjectFieldSelector{FieldPath: "metadata.name"} }
+	paths := func(p *corev1.Pod) []string {
+		return []string{
+			p.Spec.Containers[0].Env[0].ValueFrom.FieldRef.FieldPath,
+			p.Spec.Volumes[0].DownwardAPI.Items[0].FieldRef.FieldPath,
+			p.Spec.Volumes[1].Projected.Sources[0].DownwardAPI.Items[0].FieldRef.FieldPath,
+		}
+	}
+	inWorld(t, "StatefulSet", func(w *world) {
+		w.change(func(p *corev1.Pod) {
+			p.Spec.Containers[0].Env = []corev1.EnvVar{{Name: "NAME", ValueFrom: &corev1.EnvVarSource{FieldRef: name()}}}
+			p.Spec.Volumes = make([]corev1.Volume, 2)
+			p.Spec.Volumes[0].DownwardAPI = &corev1.DownwardAPIVolumeSource{Items: []corev1.DownwardAPIVolumeFile{{FieldRef: name()}}}
+			p.Spec.Volumes[1].Projected = &corev1.ProjectedVolumeSource{Sources: []corev1.VolumeProjection{
+				{DownwardAPI: &corev1.DownwardAPIProjection{Items: []corev1.DownwardAPIVolumeFile{{FieldRef: name()}}}},
+			}}
+		})
+		w.stopBetweenHops()
+		if p := w.living(); !slices.Equal(slices.Compact(paths(p)), []string{lastingNamePath}) || p.Annotations[lastingNameKey] != key.Name {
+			w.Errorf("between hops it has %v, and the annotations %v", paths(p), p.Annotations)
+		}
+		if p := w.twin(); !slices.Equal(slices.Compact(paths(p)), []string{"metadata.name"}) || p.Annotations[lastingNameKey] != "" {
+			w.Errorf("its last record has %v, and the annotations %v", paths(p), p.Annotations)
+		}
+	})
+}
+
+func TestAHostNameWithADotStaysInTheHostsFile(t *testing.T) {
+	p := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "web.v1-first"}, Spec: corev1.PodSpec{NodeName: "a"}, Status: corev1.PodStatus{PodIP: "fd00::7"}}
+	for range 2 {
+		twin, _ := twinOf(p, 7)
+		if a := twin.Spec.HostAliases; len(a) != 1 || a[0].IP != "fd00::7" || !slices.Equal(a[0].Hostnames, []string{"web.v1-first"}) {
+			t.Errorf("the twin of %s has the aliases %v", p.Name, a)
+		}
+		twin.Name, twin.Spec.NodeName, twin.Status = "web.v1-later", "b", p.Status
+		p = twin
+	}
+}
+
+func TestATwinLeavesTheModesOfAClaimsFilesAlone(t *testing.T) {
+	twin, _ := twinOf(&corev1.Pod{Spec: corev1.PodSpec{
+		SecurityContext: &corev1.PodSecurityContext{FSGroup: new(int64(2000))},
+		Volumes:         []corev1.Volume{{VolumeSource: corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{}}}},
+	}}, 7)
+	if policy := twin.Spec.SecurityContext.FSGroupChangePolicy; policy == nil || *policy != corev1.FSGroupChangeOnRootMismatch {
+		t.Errorf("its policy is %v", policy)
+	}
+}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -67,6 +66,9 @@ func (m *move) newTwin() (*corev1.Pod, error) {
 	}
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
 	shun(twin.Spec.Affinity.NodeAffinity, m.Status.FailedNodes)
+	if !m.isLastHop() {
+		pinName(twin, m.from.Name)
+	}
 	if m.Between() {
 		twin.Annotations[api.RunsAsKey] = m.from.Name
 		twin.Finalizers = []string{dependentsFinalizer}
@@ -181,7 +183,7 @@ func inheritAnnotations(twin, p *corev1.Pod) {
 		delete(twin.Annotations, key)
 	}
 	all := maps.Clone(p.Annotations)
-	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey, api.NameKey, inheritedKey, unreadyKey} {
+	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey, api.NameKey, inheritedKey, unreadyKey, lastingNameKey} {
 		delete(all, key)
 	}
 	maps.Copy(twin.Annotations, all)
@@ -217,9 +219,9 @@ func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
 		twin.Annotations[unprobedKey] = "true"
 	}
 	twin.Spec.NodeName, twin.Spec.EphemeralContainers = "", nil
-	if !strings.Contains(p.Name, ".") { // which that field cannot have
-		twin.Spec.Hostname = cmp.Or(p.Spec.Hostname, strings.TrimRight(p.Name[:min(len(p.Name), maxLabel)], "-"))
-	}
+	keepHostName(&twin.Spec, p)
+	keepModes(&twin.Spec)
+	replaceFieldPath(&twin.Spec, lastingNamePath, namePath)
 	for _, list := range [][]corev1.Container{twin.Spec.InitContainers, twin.Spec.Containers} {
 		for i, c := range list {
 			list[i].Image = pinned(c.Image, imageID(p, c.Name))
