@@ -2,7 +2,10 @@ package podman
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,5 +76,27 @@ func TestOnlyDependentsThatNeverRanGoWithATask(t *testing.T) {
 	err := podman.Remove(t.Context(), &transit.Note{Containers: []transit.Container{{Ref: transit.Ref{ID: "db"}}}})
 	if got := strings.Join(removed, " "); err != nil || got != "later late db" {
 		t.Errorf("removed %q: %v", got, err)
+	}
+}
+
+func TestASharedVolumeIsNotFilledFromTheImageAgain(t *testing.T) {
+	dump := map[string]json.RawMessage{"namedVolumes": []byte(`[{"volumeName": "own"}, {"volumeName": "spool", "options": ["copy", "rw"]}]`)}
+	const want = `{"namedVolumes":[{"volumeName":"own"},{"options":["rw","nocopy"],"volumeName":"spool"}]}`
+	if got, err := markVolumes(dump, records{Shared: []string{"spool"}}); string(got) != want {
+		t.Errorf("the record is %s: %v", got, err)
+	}
+}
+
+func TestASharedVolumeIsFirstUsedByItsPresentOwner(t *testing.T) {
+	owner := fmt.Sprintf("--user=%d:%d", os.Geteuid(), os.Getegid())
+	for _, unused := range []bool{true, false} {
+		used := false
+		podman := Engine(func(_ context.Context, args ...string) ([]byte, error) {
+			used = used || slices.Contains(args, owner) && slices.Contains(args, "--volume=data:/perch-volume-0")
+			return fmt.Appendf(nil, `[{"Mountpoint": %q, "NeedsChown": %v}]`, t.TempDir(), unused), nil
+		})
+		if err := podman.useVolumesOnce(t.Context(), &transit.Note{}, records{Images: []image{{}}, Shared: []string{"data"}}); err != nil || used != unused {
+			t.Errorf("if it needs an owner: %v, it is used: %v, %v", unused, used, err)
+		}
 	}
 }

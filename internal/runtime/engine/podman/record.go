@@ -234,7 +234,7 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 	}
 	for _, c := range r.Containers {
 		c.Dump, c.Config = []byte(renamed.Replace(string(c.Dump))), []byte(renamed.Replace(string(c.Config)))
-		if err := e.create(ctx, n, c, r.Volumes); err != nil {
+		if err := e.create(ctx, n, c, r); err != nil {
 			return fmt.Errorf("create container %s: %w", c.Name, err)
 		}
 	}
@@ -242,12 +242,12 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 }
 
 // create makes one container, and starts its stand-in. What the note says of its files is then this machine's own word.
-func (e Engine) create(ctx context.Context, n *transit.Note, c record, volumes []volume) error {
+func (e Engine) create(ctx context.Context, n *transit.Note, c record, r records) error {
 	config := new(specs.Spec)
 	if err := cmp.Or(json.Unmarshal(c.Config, config), runc.CheckConfig(config)); err != nil {
 		return err
 	}
-	archive, err := c.checkpoint(volumes)
+	archive, err := c.checkpoint(r)
 	if err != nil {
 		return err
 	}
@@ -299,14 +299,14 @@ func (c container) checkPaths(n *transit.Note, bundle string, config *specs.Spec
 }
 
 // checkpoint returns an archive in memory, with the record and no more.
-func (c record) checkpoint(volumes []volume) (*os.File, error) {
+func (c record) checkpoint(r records) (*os.File, error) {
 	var dump map[string]json.RawMessage
 	if err := json.Unmarshal(c.Dump, &dump); err != nil {
 		return nil, err
 	} else if string(dump["id"]) != `"`+c.ID+`"` { // no note would keep it from starting
 		return nil, errors.New("its record is another's")
 	}
-	config, err := keepAnonymous(dump, volumes)
+	config, err := markVolumes(dump, r)
 	if err != nil {
 		return nil, err
 	}

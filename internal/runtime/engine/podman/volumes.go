@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/internal/move/part/files"
 	"perch.example/perch/internal/runtime/transit"
 )
@@ -156,25 +158,64 @@ func (e Engine) createVolume(ctx context.Context, v volume, token string) error 
 func firstUser(n *transit.Note) string { return n.Token + "-volumes" }
 
 // useVolumesOnce has Podman set the new volumes' owners and modes before their files arrive. It does that at a volume's
-// first start, which a restore is not. So a container with no program fails to start with them.
+// first start, which a restore is not, so it would undo the task's own at the container's next start.
 func (e Engine) useVolumesOnce(ctx context.Context, n *transit.Note, r records) error {
-	const cannotRun, notFound = 126, 127
-	if len(r.Volumes) == 0 || len(r.Images) == 0 {
+	if len(r.Images) == 0 {
 		return nil
 	}
-	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--user=0", "--entrypoint=/proc/perch-runc/none"}
-	for i, v := range r.Volumes {
-		args = append(args, fmt.Sprintf("--volume=%s:/perch-volume-%d", v.Name, i))
+	if err := e.failToStart(ctx, n, r.Images[0], "0", volumeNames(n)); err != nil {
+		return err
 	}
-	err := e.do(ctx, append(args, "--", r.Images[0].ID)...)
+	shared, err := inspect[struct{ NeedsChown bool }](ctx, e, "volume", r.Shared...)
+	for i, v := range shared {
+		if !v.NeedsChown {
+			continue
+		}
+		// The task is using these files, so their new owner must be the one that they have.
+		owner, err := e.ownerOf(ctx, r.Shared[i])
+		if err != nil {
+			return err
+		}
+		if err := e.failToStart(ctx, n, r.Images[0], owner, r.Shared[i:i+1]); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// ownerOf returns the user and group of a volume's root. An arriving container has it mounted.
+func (e Engine) ownerOf(ctx context.Context, name string) (string, error) {
+	volumes, err := inspect[volume](ctx, e, "volume", name)
+	if err != nil {
+		return "", err
+	}
+	var root unix.Stat_t
+	if err := unix.Stat(volumes[0].Mountpoint, &root); err != nil {
+		return "", fmt.Errorf("find the owner of the volume %s: %w", name, err)
+	}
+	return fmt.Sprintf("%d:%d", root.Uid, root.Gid), nil
+}
+
+// failToStart has a container with no program be the first user of some volumes, which Podman gives to its user.
+func (e Engine) failToStart(ctx context.Context, n *transit.Note, image image, user string, volumes []string) error {
+	const cannotRun, notFound = 126, 127
+	if len(volumes) == 0 {
+		return nil
+	}
+	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--user=" + user, "--entrypoint=/proc/perch-runc/none"}
+	for i, name := range volumes {
+		args = append(args, fmt.Sprintf("--volume=%s:/perch-volume-%d", name, i))
+	}
+	err := e.do(ctx, append(args, "--", image.ID)...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && (exit.ExitCode() == notFound || exit.ExitCode() == cannotRun) {
 		err = nil
 	}
 	return errors.Join(err, e.remove(ctx, firstUser(n)))
 }
 
-// keepAnonymous returns a container's record with its anonymous volumes marked, since they have names by now.
-func keepAnonymous(dump map[string]json.RawMessage, volumes []volume) (_ []byte, err error) {
+// markVolumes returns a container's record with its anonymous volumes marked, since they have names by now. It marks the shared
+// ones nocopy: this machine's Podman may never have used them, and would fill one that the task has emptied from the image.
+func markVolumes(dump map[string]json.RawMessage, r records) (_ []byte, err error) {
 	const key = "namedVolumes"
 	var mounts []map[string]any
 	if dump[key] == nil {
@@ -183,8 +224,14 @@ func keepAnonymous(dump map[string]json.RawMessage, volumes []volume) (_ []byte,
 		return nil, err
 	}
 	for _, m := range mounts {
-		if slices.ContainsFunc(volumes, func(v volume) bool { return v.Anonymous && m["volumeName"] == v.Name }) {
+		name, _ := m["volumeName"].(string)
+		if slices.ContainsFunc(r.Volumes, func(v volume) bool { return v.Anonymous && v.Name == name }) {
 			m["setAnonymous"] = true
+		}
+		if slices.Contains(r.Shared, name) {
+			options, _ := m["options"].([]any) // It may have none.
+			options = slices.DeleteFunc(options, func(option any) bool { return option == "copy" || option == "nocopy" })
+			m["options"] = append(options, "nocopy")
 		}
 	}
 	if dump[key], err = json.Marshal(mounts); err != nil {
