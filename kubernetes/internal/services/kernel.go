@@ -170,9 +170,9 @@ var hooks = []ebpf.AttachType{
 func (k *kernel) program(hook ebpf.AttachType, node uint64) asm.Instructions {
 	switch hook {
 	case ebpf.AttachCGroupInet6Connect:
-		return k.toBackend(node, ask(asm.FnGetPrandomU32))
+		return k.toBackend(node, nil, ask(asm.FnGetPrandomU32))
 	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend, on any node
-		return k.toBackend(node, localPort())
+		return k.toBackend(node, k.keepPeer(), localPort())
 	}
 	return k.toFrontend()
 }

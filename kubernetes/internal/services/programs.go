@@ -11,6 +11,8 @@ import (
 const (
 	// Offsets in struct bpf_sock_addr, whose port follows its address, and in struct bpf_sock.
 	atAddress, atProtocol, atSocket, atMark, atLocalPort = 8, 36, 64, 16, 44
+	// Those of a connected socket's peer, in struct bpf_sock.
+	atPeerPort, atPeerAddress = 48, 56
 	// Offsets in an endpoint.
 	portAt, protocolAt, extraAt, endpointSize = 16, 20, 24, 32
 	// Offsets on the stack: the endpoint that the call names, the one that replaces it, and a mark.
@@ -21,6 +23,8 @@ const (
 
 	// Registers that outlast calls.
 	call, count, mark, oldMark = asm.R6, asm.R7, asm.R8, asm.R9
+	// found points to a frontend in toFrontend, which sets no mark.
+	found = mark
 )
 
 type code = asm.Instructions
@@ -62,8 +66,21 @@ func localPort() code {
 
 func pass() code { return label("pass", code{asm.Mov.Imm(asm.R0, 1), asm.Return()}) }
 
-// toBackend is the program for a socket that connects or sends. pick leaves in R0 the number that chooses the backend.
-func (k *kernel) toBackend(node uint64, pick code) code {
+// keepPeer has a connected socket that names its Service again send to its own peer, since it hears no other backend.
+func (k *kernel) keepPeer() code {
+	return slices.Concat(
+		code{asm.LoadMem(asm.R2, call, atSocket, asm.DWord)},
+		copyWords(asm.RFP, chosen, asm.R2, atPeerAddress, portAt),
+		code{asm.LoadMem(asm.R1, asm.R2, atPeerPort, asm.Half), asm.StoreMem(asm.RFP, chosen+portAt, asm.R1, asm.Word)},
+		copyWords(asm.RFP, chosen+protocolAt, call, atProtocol, 4),
+		code{asm.Mov.Reg(asm.R0, mark)}, onMap(asm.FnMapLookupElem, k.offered, chosen),
+		code{asm.JNE.Imm(asm.R0, 0, "rewrite")},
+	)
+}
+
+// toBackend is the program for a socket that connects or sends. keep may jump to "rewrite" with a backend that it has chosen.
+// Otherwise pick leaves in R0 the number that chooses the backend.
+func (k *kernel) toBackend(node uint64, keep, pick code) code {
 	unlessAffine := func(to string) code {
 		return slices.Concat(code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine, named), code{asm.JEq.Imm(asm.R0, 0, to)})
 	}
@@ -77,6 +94,7 @@ func (k *kernel) toBackend(node uint64, pick code) code {
 			asm.LoadMem(count, asm.R0, 0, asm.Word), asm.LoadMem(mark, asm.R0, 4, asm.Word),
 			asm.JEq.Imm(count, 0, "refuse"),
 		},
+		keep,
 		unlessAffine("pick"), ask(asm.FnGetNetnsCookie), onMap(asm.FnMapLookupElem, k.byPod, named),
 		code{asm.JEq.Imm(asm.R0, 0, "pick")}, copyWords(asm.RFP, chosen, asm.R0, 0, extraAt),
 		code{asm.Mov.Reg(asm.R0, mark)}, onMap(asm.FnMapLookupElem, k.offered, chosen),
@@ -117,10 +135,33 @@ func (k *kernel) toFrontend() code {
 		begin(),
 		code{asm.JEq.Imm(oldMark, 0, "pass")},
 		ask(asm.FnGetSocketCookie), onMap(asm.FnMapLookupElem, k.bySocket, named),
-		code{asm.JNE.Imm(asm.R0, 0, "translate")},
+		code{asm.Mov.Reg(found, asm.R0), asm.JNE.Imm(found, 0, "translate")},
 		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byMark, named),
-		code{asm.JEq.Imm(asm.R0, 0, "pass")},
-		label("translate", copyWords(call, atAddress, asm.R0, 0, protocolAt)),
+		code{asm.JEq.Imm(asm.R0, 0, "pass"), asm.Mov.Reg(found, asm.R0)},
+		k.passUnlessItsBackend(),
+		label("translate", copyWords(call, atAddress, found, 0, protocolAt)),
 		pass(),
 	)
+}
+
+// passUnlessItsBackend leaves the sender's address alone unless the socket would send to that backend of the found frontend.
+// The others write to it on their own account, as the members of a gossip do, and its answers must go back to them.
+func (k *kernel) passUnlessItsBackend() code {
+	c := slices.Concat(
+		code{asm.LoadMem(asm.R0, call, atSocket, asm.DWord), asm.LoadMem(asm.R0, asm.R0, atPeerPort, asm.Half)},
+		code{asm.JNE.Imm(asm.R0, 0, "translate")}, // A connected socket hears only its peer.
+
+		copyWords(asm.RFP, chosen, found, 0, extraAt),
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine, chosen),
+		code{asm.JNE.Imm(asm.R0, 0, "translate")}, // Its port did not choose its backend.
+
+		onMap(asm.FnMapLookupElem, k.services, chosen),
+		code{asm.JEq.Imm(asm.R0, 0, "pass"), asm.LoadMem(count, asm.R0, 0, asm.Word), asm.JEq.Imm(count, 0, "pass")},
+		localPort(), code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, chosen),
+		code{asm.JEq.Imm(asm.R0, 0, "pass")},
+	)
+	for i := int16(0); i < protocolAt; i += 4 {
+		c = append(c, asm.LoadMem(asm.R1, asm.R0, i, asm.Word), asm.LoadMem(asm.R2, asm.RFP, named+i, asm.Word), asm.JNE.Reg(asm.R1, asm.R2, "pass"))
+	}
+	return c
 }

@@ -88,3 +88,60 @@ func TestAUDPSocketKeepsItsBackendUntilThatLeaves(t *testing.T) {
 		}
 	}
 }
+
+func TestAUDPSocketTakesOnlyItsOwnBackendForTheService(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	runtime.LockOSThread() // This thread is the pod, and the others the node.
+	must(0, errors.Join(unix.Unshare(unix.CLONE_NEWNET), exec.Command("ip", "link", "set", "lo", "up").Run()))
+	f, listed := frontend{netip.MustParseAddrPort("[fd00:96::1]:1"), unix.IPPROTO_UDP}, listing{}
+	var backends []netip.AddrPort
+	var servers []*net.UDPConn
+	heard := make(chan int)
+	for i := range 3 {
+		backends = append(backends, netip.AddrPortFrom(netip.IPv6Loopback(), 80+uint16(i)))
+		server := must(net.ListenUDP("udp6", net.UDPAddrFromAddrPort(backends[i])))
+		servers, listed[pairing{f, backends[i]}] = append(servers, server), true
+		go func() {
+			for {
+				must(server.Read(make([]byte, 1)))
+				heard <- i
+			}
+		}()
+	}
+	start := func() {
+		k, attached := must(newKernel()), make(chan error)
+		must(0, errors.Join(k.apply(table{f: backends}), k.list(listed)))
+		go func() { attached <- k.attach(cgroup) }()
+		must(0, <-attached)
+	}
+
+	start()
+	for range 20 {
+		connected := must(must(net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(f.AddrPort))).File())
+		must(connected.Write([]byte{1}))
+		peer := <-heard
+		must(0, unix.Sendto(int(connected.Fd()), []byte{1}, 0, &unix.SockaddrInet6{Addr: f.Addr().As16(), Port: int(f.Port())}))
+		if got := <-heard; got != peer {
+			t.Errorf("a socket that is connected to backend %d sends to %d", peer, got)
+		}
+	}
+
+	member := must(net.ListenUDP("udp6", nil))
+	must(member.WriteToUDPAddrPort([]byte{1}, f.AddrPort))
+	own := <-heard
+	for _, where := range []string{"on its first node", "after a move"} {
+		for i, want := range backends {
+			if i == own {
+				want = f.AddrPort
+			}
+			must(servers[i].WriteToUDP([]byte{1}, &net.UDPAddr{IP: net.IPv6loopback, Port: member.LocalAddr().(*net.UDPAddr).Port}))
+			if _, from, err := member.ReadFromUDPAddrPort(make([]byte, 1)); from != want {
+				t.Errorf("%s, backend %d seems to be %v, want %v: %v", where, i, from, want, err)
+			}
+		}
+		start() // which knows nothing of the sockets
+	}
+}
