@@ -65,6 +65,9 @@ func (m *move) owners() []metav1.OwnerReference {
 // giveBack makes a record the pod's last.
 func (m *move) giveBack(p *corev1.Pod) {
 	delete(p.Annotations, api.NameKey)
+	if finished(p) { // One that runs may yet restart a container, which reads that name.
+		delete(p.Annotations, lastingNameKey)
+	}
 	p.OwnerReferences = withParents(m.owners(), p)
 	for _, f := range m.Status.Finalizers {
 		controllerutil.AddFinalizer(p, f)
