@@ -137,6 +137,7 @@ mention were all models.
 | [audit](audit.md) | The check from the outside, and what it found |
 | [kernel-and-cni](kernel-and-cni.md) | What Perch assumes of UDP, TUN and CNI, and where that was wrong |
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
+| [admitted-bugs](admitted-bugs.md) | What became of each bug that only the journal or the manual admitted |
 | [weakened-checks](weakened-checks.md) | A verdict on each check that had come to ask less |
 | [manual-disagreements](manual-disagreements.md) | Where two pages differed about the store, and which was right |
 | [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |

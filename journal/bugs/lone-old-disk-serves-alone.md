@@ -1,6 +1,6 @@
 # An old disk from a store of one serves alone
 
-**Open.** Found by a reading of the documents, which admit it. The script is `lone-old-disk-serves-alone`.
+**Open.** Found by a reading of the documents, which admit it. `lone-old-disk-serves-alone` now holds, since a store whose list has a host waits for one to answer. `old-disk-without-hosts-serves-alone` shows what is left.
 
 **How it shows.** A store grew from one replica to three. The first machine then booted from an image of the time before, with that time's `cluster.yaml`, and reached no other node. It confirmed a write that the real store never had.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestAReplayDoesNotVouchForATableThatIsKnownToBeBehind`.
 
-**What is left.** By the code, a new process that hears nothing but replays still believes them. Closing that takes a nonce in the request and its reply.
+**Since then.** A new process that heard nothing but replays still believed them. A reply must now echo that process, which `TestARestartedRouterThatHearsOnlyReplaysGivesNoNames` guards.
