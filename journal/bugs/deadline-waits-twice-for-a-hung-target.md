@@ -6,7 +6,7 @@
 
 **Cause.** A move that the deadline cancels counted against no host.
 
-**Fix.** The leader ranks that target last for the task. It cost nothing.
+**Fix.** The leader counts that as half a failure of the target. It cost nothing.
 
 **What remains.** The task still loses its memory where the deadline is nearer than the source's timeout for a target that makes no progress. The leader cannot tell such a target from a move that waits for its turn.
 

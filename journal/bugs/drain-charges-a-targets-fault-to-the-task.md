@@ -10,7 +10,7 @@ If the one host that was free of a task's spread group was bad, it got every try
 **Cause.** The limits counted tries, and said nothing of which hosts were left. A stall was charged to the task alone. The group's tiers were searched outside the count of failures, and only the first tier left out suspect hosts.
 
 **Fix.** A stall counts against its target. Failures are ranked outermost, then suspicion, then the group, then the load. The old limits apply only once no untried host is left.
-The leader decides that for going cold, since only it knows which hosts have room. It also ranks a target last after three silences, or an untried host behind a cut link would now hold the task for ever.
+The leader decides that for going cold, since only it knows which hosts have room. It also ranks a silence like a failure, and calls a host tried after 30 s of silence. Otherwise an untried host behind a cut link would hold the task for ever.
 
 | Option | Why it lost |
 |---|---|
@@ -21,7 +21,11 @@ The leader decides that for going cold, since only it knows which hosts have roo
 
 **A wrong guess.** I kept the pause of 0.5 s for each failure so far. With 32 refusals that took over two minutes, so a host's first refusal is now free, and they take about one.
 
-**Tests.** `TestNoTaskGoesColdWhileASoundHostIsUntried`, `TestATaskThatNoHostTakesLiveGoesColdInTheEnd`, `TestAHostBehindACutLinkDoesNotGetEveryTry` and `TestANewTaskOfAGroupAvoidsASuspectHost` fail without the fix.
+**A wrong first fix** put a host last for good after three silences, or after one move that a deadline had cancelled. A second independent test found four regressions in that:
+`healed-link-makes-a-drain-restart-a-task`, `deadline-gives-up-without-trying-its-sound-target`, `deadline-sends-a-cold-move-across-a-cut-link` and `cut-link-hides-a-stalling-task-from-its-drain`.
+It had made the very mistake that it was to cure, with one more rule that outranked the count of failures. Now all are marks in one sum.
+
+**Tests.** `TestATargetWhoseLinkHealsStillTakesTheTaskLive`, `TestADrainSaysThatItsLastTargetIsOutOfReach` and `TestAColdMoveReturnsToTheHostAtWhichTimeRanOutAfterOneTryAtEachOther` guard against those. `TestNoTaskGoesColdWhileASoundHostIsUntried`, `TestATaskThatNoHostTakesLiveGoesColdInTheEnd`, `TestAHostBehindACutLinkDoesNotGetEveryTry` and `TestANewTaskOfAGroupAvoidsASuspectHost` fail without the fix.
 `TestADrainNamesEachTaskThatPassesItsGreatestStall` counted two stalls, and now counts one at each of its three targets.
 
 **Cost.** A task that stalls everywhere is frozen up to 8 times, where it was 2. A host's suspicion lasts 2 s or more, and two replicas that are placed meanwhile may share a rack.

@@ -6,6 +6,6 @@
 
 **Cause.** An update was refused only if it would have had no effect on any host.
 
-**Fix.** A deadline or `--allow-cold` is refused, with the other drain's id, until that drain has one too. The rule needs edition 6, and cost nothing.
+**Fix.** A deadline or `--allow-cold` is refused, with the other drain's id, until that drain has one that ends no later. At first any deadline would do, as a second test found: `racks-new-deadline-skips-a-host-with-a-later-one`. The rule needs edition 6, and cost nothing.
 
 **Test.** `TestADeadlineThatWouldMissAHostIsRefused` fails without the fix.

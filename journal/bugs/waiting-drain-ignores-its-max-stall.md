@@ -6,7 +6,7 @@
 
 **Cause.** A move took its limit from the drain that may move the host's tasks, and a drain in that mode moves none.
 
-**Fix.** A move that sets no limit takes the least of all its source's drains. So does another drain's move.
+**Fix.** A move that sets no limit takes the least of all its source's drains. So does another drain's move. At first its dry run did not, as a second independent test found: `dry-run-ignores-another-drains-max-stall`.
 
 **Test.** `TestADrainThatOnlyWaitsLimitsOthersStalls` fails without the fix.
 

@@ -43,7 +43,6 @@ bugs:
       A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does. So does one that aborts after the stop, except that Podman's containers then keep [most tmpfs mounts](docs/reference/files.md). Keep such files in a volume.
     scripts:
       - cold-move-empties-a-containers-tmpfs
-      - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
   - name: move-in-mid-upgrade-loses-a-file-of-podman-cp
@@ -296,6 +295,11 @@ bugs:
     text: >-
       A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
     scripts: [move-loses-a-unix-writers-sigio]
+  - name: grown-rack-blocks-the-queue-while-a-host-is-in-repair
+    kind: crash or hang
+    text: >-
+      A queued drain whose rack has outgrown the whole budget holds up the drains behind it for as long as any host is out. Cancel it, or raise the budget.
+    scripts: [grown-rack-blocks-the-queue-while-a-host-is-in-repair]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-

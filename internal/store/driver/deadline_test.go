@@ -221,6 +221,8 @@ func TestADeadlineThatWouldMissAHostIsRefused(t *testing.T) {
 	own, whole := r.drainOf(state.StartDrain{Selection: hosts("h0")}), r.drain(state.StartDrain{})
 	update := state.UpdateDrain{ID: r.m.Drain(whole.key).ID(), Deadline: new(time.Minute)}
 	r.await(r.ask(&update), state.Refused)
+	own.update(state.UpdateDrain{Deadline: new(time.Hour)})
+	r.await(r.ask(&update), state.Refused)
 	own.update(update)
 	whole.update(update)
 }

@@ -81,11 +81,10 @@ func (l *leader) endPromise(task addr.ID) {
 // lightest returns the best target that fits, counting what the scheduler knows of each, or nil.
 func (r *drainer) lightest(now time.Time, t state.DrainTask, fits func(*state.Host) bool) *state.Host {
 	burden := func(h state.HostID) state.Burden { return r.scheduler.Burden(now, h) }
-	to, _ := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool { return !r.outOfReach(t.Task, h) && fits(h) }, burden)
-	if to == nil && len(r.silentTargets[t.Task]) > 0 {
-		to, _ = r.m.TargetAmong(r.drain, t, fits, burden)
-	}
-	return to
+	return r.leastMarked(t, func(allowed func(*state.Host) bool) *state.Host {
+		to, _ := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool { return allowed(h) && fits(h) }, burden)
+		return to
+	})
 }
 
 // placeUnsized returns the target of a task that needs no room, or zero if the log is to say where it goes, or why nowhere.
@@ -138,6 +137,6 @@ func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (
 func (r *drainer) hasUntriedHost(t state.DrainTask, need wire.Resources) bool {
 	return r.m.HasUntriedHost(r.drain, t, func(h *state.Host) bool {
 		room := r.roomOf(h)
-		return !r.outOfReach(t.Task, h) && (room == nil || room.estimated || room.free.Holds(need))
+		return !r.outOfReach(t.Task, h.ID) && (room == nil || room.estimated || room.free.Holds(need))
 	})
 }

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,6 +157,13 @@ func TestADrainThatOnlyWaitsLimitsOthersStalls(t *testing.T) {
 	r.drain(state.StartDrain{Mode: state.MoveNone, MaxStall: 200 * ms})
 	r.move(asked, "h1")
 	r.until(time.Second, func() bool { return r.m.MoveOf(asked) != nil })
+	dryRun, err := state.NewCommand(state.KeyOf("dry"), &state.StartDrain{Selection: hosts("h0"), AllowCold: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if preview, _ := r.m.Preview(dryRun); preview.Tasks[0].MaxStall != 200*ms {
+		t.Errorf("a dry run takes the limit to be %v", preview.Tasks[0].MaxStall)
+	}
 	r.drain(state.StartDrain{AllowCold: true})
 	evicted := asked + 1
 	r.until(time.Second, func() bool { return r.m.MoveOf(evicted) != nil })
@@ -214,6 +222,66 @@ func TestANewLeaderTriesAnUnmovableTaskLiveBeforeItGoesCold(t *testing.T) {
 		d.finish(1)
 		if live, cold := d.tries(); live != 2 || (cold == 1) != lasting {
 			t.Errorf("%s: the task had %d live tries and %d cold ones", name, live, cold)
+		}
+	}
+}
+
+func TestATargetWhoseLinkHealsStillTakesTheTaskLive(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.create(1, "h0")
+	r.allowCold()
+	healsAt := r.now.Add(20 * time.Second)
+	r.spoil = func(_ addr.ID, to *fakeHost) wire.Cause {
+		if to == r.hosts[2] {
+			return wire.CauseRestoreFailed
+		}
+		if r.now.Before(healsAt) {
+			return wire.CauseTargetSilent
+		}
+		return 0
+	}
+	d := r.drain(state.StartDrain{AllowCold: true})
+	d.finish(1)
+	if _, cold := d.tries(); cold != 0 {
+		t.Errorf("the task had %d cold tries", cold)
+	}
+}
+
+func TestADrainSaysThatItsLastTargetIsOutOfReach(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.create(1, "h0")
+	r.spoil = func(_ addr.ID, to *fakeHost) wire.Cause {
+		return map[*fakeHost]wire.Cause{r.hosts[1]: wire.CauseStalled, r.hosts[2]: wire.CauseTargetSilent}[to]
+	}
+	d := r.drain(state.StartDrain{MaxStall: time.Second})
+	r.run(40 * time.Second)
+	waits := r.Waits(r.now, r.m.Drain(d.key))
+	if len(waits) != 1 || !strings.Contains(waits[0].Detail, `host "h2" does not answer`) || !strings.Contains(waits[0].Detail, "stalled") {
+		t.Errorf("it waits for %+v", waits)
+	}
+}
+
+func TestAColdMoveReturnsToTheHostAtWhichTimeRanOutAfterOneTryAtEachOther(t *testing.T) {
+	for _, cause := range []wire.Cause{wire.CauseTargetSilent, wire.CauseRestoreFailed} {
+		r := newRig(t, 4, 1)
+		task := r.create(1, "h0")
+		r.create(5, "h2")
+		r.create(5, "h3")
+		r.allowCold()
+		r.hosts[1].slowBy = time.Hour
+		r.spoil = func(_ addr.ID, to *fakeHost) wire.Cause {
+			if to != r.hosts[1] {
+				return cause
+			}
+			if r.m.MoveOf(task).Cold() {
+				to.slowBy = 0
+			}
+			return 0
+		}
+		d := r.drain(state.StartDrain{Deadline: 20 * time.Second})
+		d.finish(1)
+		if _, cold := d.tries(); cold != 3 {
+			t.Errorf("with cause %d at two others, the task had %d cold tries", cause, cold)
 		}
 	}
 }

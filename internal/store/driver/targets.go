@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -17,8 +16,6 @@ const (
 	lastShun  = 5 * time.Minute
 	// Its failures are remembered, and it is named, for failureMemory after the last.
 	failureMemory = 2 * lastShun
-	// A target that has left silentTries moves of one task unanswered comes last for that task.
-	silentTries = 3
 )
 
 // A FailingTarget is a host at which every recent move has failed.
@@ -58,19 +55,6 @@ func (l *leader) judgeTarget(now time.Time, mv state.ClosedMove) {
 		f.Detail, f.last = mv.Detail, now
 		l.shun(now, h, f.shun)
 	}
-}
-
-// countAgainstTarget counts tries that a target has left unanswered. The log does not count those against a task, so a host
-// behind a cut link would stay the only one that has never failed it, and get every try.
-func (r *drainer) countAgainstTarget(mv state.ClosedMove, tries int) {
-	if r.silentTargets[mv.Task.ID] == nil {
-		r.silentTargets[mv.Task.ID] = make(map[state.HostID]int)
-	}
-	r.silentTargets[mv.Task.ID][mv.To] += tries
-}
-
-func (r *drainer) outOfReach(task addr.ID, to *state.Host) bool {
-	return r.silentTargets[task][to.ID] >= silentTries
 }
 
 // shun has a host chosen last for a while.

@@ -111,6 +111,7 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 	t, mv := r.drain.Task(task), r.m.MoveOf(task)
 	a := r.known(task)
 	cold := r.goesCold(t, a)
+	outOfReach := r.whyOutOfReach(t.For(cold), on)
 	switch {
 	case mv != nil && !mv.SourceGone && r.hung(now, mv.From):
 		return HungHost, r.m.Host(mv.From)
@@ -120,6 +121,8 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 		return HungHost, on
 	case now.Sub(r.routed) >= unroutedAfter:
 		return NoRouter, nil
+	case outOfReach != "" && !t.Spent(cold) && !r.drain.Paused:
+		return NoTarget, outOfReach
 	case mv != nil:
 		return 0, nil
 	case r.drain.Mode != state.MoveNone && on.MovedBy() != r.drain:

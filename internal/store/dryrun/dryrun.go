@@ -58,7 +58,6 @@ func (f *Forecast) block(obstacle, remedy string) {
 type run struct {
 	ask       Ask
 	allowCold bool
-	maxStall  time.Duration
 	placer    *state.Placer
 	targets   map[string]*target
 }
@@ -74,7 +73,7 @@ type target struct {
 
 // Run returns a forecast for each of the preview's tasks.
 func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
-	r, all := &run{ask: ask, allowCold: p.AllowCold, maxStall: p.MaxStall, placer: p.Placer(), targets: make(map[string]*target)}, make([]Forecast, len(p.Tasks))
+	r, all := &run{ask: ask, allowCold: p.AllowCold, placer: p.Placer(), targets: make(map[string]*target)}, make([]Forecast, len(p.Tasks))
 	for _, h := range p.Targets {
 		r.targets[h.Name] = &target{PreviewHost: h, filled: make(map[uint64]uint64)}
 	}
@@ -120,7 +119,7 @@ func (r *run) askSource(ctx context.Context, tasks []*Forecast) error {
 		} else if err != nil {
 			return err
 		}
-		reply.Assessment.LimitStall(r.maxStall)
+		reply.Assessment.LimitStall(f.MaxStall)
 		f.Method, f.Size, f.assessment, free = Live, reply.Assessment.Size, reply.Assessment, reply.Free
 	}
 	// Each task that leaves makes room for the checkpoint of a larger one.
@@ -196,7 +195,7 @@ func (r *run) place(ctx context.Context, f *Forecast) error {
 // askAbout asks a task's source again, now that it has a target: a move within one machine meets no obstacle.
 func (r *run) askAbout(ctx context.Context, f *Forecast, to *target) error {
 	reply, err := r.ask(ctx, f.From.ID, wire.Check{Task: f.Task, Peer: to.Locator})
-	reply.Assessment.LimitStall(r.maxStall)
+	reply.Assessment.LimitStall(f.MaxStall)
 	if a := reply.Assessment; err == nil && !a.Pinned() && reply.Free.Holds(a.SourceExtra) {
 		f.assessment = a
 	}

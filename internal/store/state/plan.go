@@ -334,10 +334,15 @@ func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool
 			return refuse(m.byLocator[t.Locator])
 		}
 	}
-	hurries := op.Deadline != nil && *op.Deadline > 0
+	misses := func(first *Drain) bool {
+		if op.Deadline != nil && *op.Deadline > 0 {
+			return !first.hasDeadline() || first.Deadline-m.Since(first.Begun) > *op.Deadline
+		}
+		return op.AllowCold && !first.AllowsCold()
+	}
 	for _, id := range d.Hosts { // as for a new drain, since that host would miss the deadline unnoticed
 		h := m.Host(id)
-		if m.edition >= edition6 && waitsAt(h) && (hurries && !h.MovedBy().hasDeadline() || op.AllowCold && !h.MovedBy().AllowsCold()) {
+		if m.edition >= edition6 && waitsAt(h) && misses(h.MovedBy()) {
 			return refuse(h)
 		}
 	}

@@ -13,8 +13,7 @@ type Preview struct {
 	Tasks     []PreviewTask // in the plan's order
 	Targets   []PreviewHost // all that the drain could move a task to
 	AllowCold bool
-	MaxStall  time.Duration // as Drain.StallLimit
-	Gateways  []HostID      // those of its hosts, which others must stand in for
+	Gateways  []HostID // those of its hosts, which others must stand in for
 	Deadline  time.Duration
 	Bandwidth uint64 // as a drain's
 	// Waits are what else the drain would wait for: the budget of hosts, and the checkpoints of lost tasks.
@@ -28,7 +27,8 @@ type Preview struct {
 type PreviewTask struct {
 	Step
 	Name, Kind, SpreadGroup string
-	From                    PreviewHost // where it runs now
+	From                    PreviewHost   // where it runs now
+	MaxStall                time.Duration // that its live move would have
 	// Held is why the drain would leave the task alone, whatever its host says of it, or else empty.
 	Held, Remedy string
 }
@@ -59,7 +59,7 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 	if d == nil {
 		return nil, refusal
 	}
-	p, listed := &Preview{AllowCold: d.AllowsCold(), MaxStall: d.StallLimit(), Deadline: d.Deadline, Bandwidth: d.Bandwidth}, make(map[addr.ID]bool)
+	p, listed := &Preview{AllowCold: d.AllowsCold(), Deadline: d.Deadline, Bandwidth: d.Bandwidth}, make(map[addr.ID]bool)
 	for _, h := range m.hosts {
 		if h.active() && !d.has(h) && !d.rulesOut(h) {
 			p.Targets = append(p.Targets, h.preview())
@@ -95,7 +95,7 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 }
 
 func (m *Machine) previewTask(d *Drain, on *Host, t DrainTask) PreviewTask {
-	p := PreviewTask{Step: t.Step, Name: m.Name(t.Task), Kind: m.Kind(t.Task), SpreadGroup: m.SpreadGroup(t.Task), From: on.preview()}
+	p := PreviewTask{Step: t.Step, Name: m.Name(t.Task), Kind: m.Kind(t.Task), SpreadGroup: m.SpreadGroup(t.Task), From: on.preview(), MaxStall: m.stallLimitOf(d, on)}
 	if mv := m.MoveOf(t.Task); mv != nil {
 		p.From = m.Host(mv.From).preview()
 	}
