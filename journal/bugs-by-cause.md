@@ -834,3 +834,21 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [A claim that was named like a ConfigMap was never proved shared](bugs/claim-named-like-a-configmap-is-never-proved-shared.md)
+- [A cold move gave a Podman container the target's secret](bugs/cold-move-swaps-a-podman-secret.md)
+- [A connected UDP socket lost a Service's answers](bugs/connected-udp-socket-loses-a-services-answers.md)
+- [A move dropped what a logging binary had yet to read](bugs/containerd-move-drops-what-a-logger-has-yet-to-read.md)
+- [A move left the files of an overlay mount behind](bugs/move-leaves-an-overlay-mounts-files-behind.md)
+- [A move filled an emptied volume from the image again](bugs/move-refills-an-emptied-volume-from-its-image.md)
+- [A move shrank a `/dev/shm` that had been enlarged](bugs/move-shrinks-an-enlarged-dev-shm.md)
+- [A moved pod with a dot in its name could not look itself up](bugs/moved-pod-with-a-dot-cannot-resolve-its-host-name.md)
+- [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
+- [A move swapped the files of a read-only subPath](bugs/pod-move-swaps-a-read-only-subpath.md)
+- [A restart between two hops gave a pod another name for good](bugs/restart-between-hops-gives-a-pod-another-name-for-good.md)
+- [A restart after a move reset the owner of a volume with a device](bugs/restart-resets-the-owner-of-a-moved-volume-with-a-device.md)
+- [A Service's members got one another's answers](bugs/services-members-get-one-anothers-answers.md)

@@ -9,6 +9,7 @@ If a source's agent was restarting as its drain began, its tasks never went cold
 
 **Fix.** Each sweep cancels the moves to a host that has a deadline, and repeats a failed check after a second.
 Cancelling every arrival would harm a task that flees a nearer deadline, and is nearly there. So one is spared if its source has less than half as much time: it then has at least as long after it lands as it has now.
+A cold move off a host with a deadline is spared too. At first it was not, and a second test showed its task being stopped twice: `targets-notice-takes-back-a-cold-move-in-its-stop`.
 
 **Tests.** `TestADeadlineTakesBackTheMovesToItsHost` and `TestADeadlineHoldsThoughTheFirstCheckFails` fail without the fix.
 

@@ -61,6 +61,28 @@ bugs:
       A process outside a task writes to the source's stale copy of its file if it opens that file during the freeze or later. Stop such writers before a move.
     tests:
       - {package: internal/move/part/files, name: TestAWriterThatComesAfterTheFreezesLookLosesNothing}
+  - name: second-restore-fences-the-original
+    kind: lost data
+    text: >-
+      A restore can leave a host and its clone both with tasks, one as `NAME@ADDRESS`. A second restore, from a backup that knows neither, then fences the original. Take a backup after each restore.
+    tests:
+      - {package: internal/store/state, name: TestASecondRestoreKeepsTheTasksOfAHostAndOfItsClone}
+  - name: reverted-witness-loses-a-commit
+    kind: lost data
+    text: >-
+      If a router's machine is reverted with its memory, and a replica returns with an old disk, commits that were made while another replica was away can vanish. Reboot a reverted machine before it reaches the network.
+    tests:
+      - {package: internal/store/replica, name: TestARevertedWitnessRevivesNoBrokenPin}
+  - name: old-disks-serve-unnoticed
+    kind: lost data
+    text: >-
+      If most replicas' disks are rolled back and no node remembers a later commit, later commits vanish without warning. A disk from when the store had one replica and no host can also confirm writes alone. Restore a backup instead, and destroy such images.
+    scripts: [disks-go-back-in-time, old-disk-without-hosts-serves-alone]
+  - name: foreground-deletion-of-a-twin
+    kind: lost data
+    text: >-
+      If a client deletes the twin of a StatefulSet pod's second hop by its UID and in the foreground, objects that were given to that twin are deleted, though the pod lives. Delete in the background.
+    scripts: [foreground-deletion-of-a-twin-deletes-a-pods-objects]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -228,6 +250,67 @@ bugs:
     text: >-
       If one UDP socket asks two Services that lead to the same pod and port, both answers seem to come from the later one. Annotate one with `perch.example/translate: "false"`.
     scripts: [answer-comes-from-another-service-of-the-same-pod]
+  - name: shared-directory-copied-into-itself
+    kind: wrong answer
+    text: >-
+      Two hosts share one kernel, and one's directory for a task lies inside the other's. If the source's mover dies as the copy begins, the target writes copies among the task's own files. Give such hosts separate directories.
+    tests:
+      - {package: internal/move/part/files, name: TestATargetLeavesAnOverlappingDirectoryAloneThoughTheSourceHasDied}
+  - name: select-ends-late
+    kind: wrong answer
+    text: >-
+      The timeout of `select`, `pselect` or `ppoll` does not count a freeze, so the call ends late by that much.
+    scripts: [select-ends-late]
+  - name: criu-delays-timers
+    kind: wrong answer
+    text: >-
+      After a move by CRIU, a POSIX timer that was not yet due is late by the length of the restore.
+    scripts: [criu-delays-timers]
+  - name: move-changes-small-settings
+    kind: wrong answer
+    text: >-
+      After a live move, a connection can read `IPV6_V6ONLY` as set and `TCP_FASTOPEN_CONNECT` as clear, and a mapped memfd has lost its name. [A few other settings](docs/reference/moves.md#what-a-program-can-notice) change too.
+    scripts: [move-changes-small-settings]
+  - name: divided-area-stays-apart
+    kind: wrong answer
+    text: >-
+      An area that `mprotect` had divided at a live move may never become one again, so an `mremap` across it fails. That takes a private mapping of a file under a standby, or a very large closed part under CRIU.
+    scripts: [move-keeps-a-large-closed-part-apart, standby-keeps-a-files-private-pieces-apart]
+  - name: deep-handler-reads-a-wrong-clock
+    kind: wrong answer
+    text: >-
+      A signal's handler interrupts a reading of the clock, and has over 128 KiB on its stack at a freeze. The move goes ahead, and that one reading can be wrong by the hosts' difference in uptime.
+    scripts: [deep-handler-moves-with-half-a-clock-reading]
+  - name: connect-under-a-handler-fails-after-a-move
+    kind: wrong answer
+    text: >-
+      If a signal's handler has interrupted a blocking `connect`, and still runs at a live move, the call fails with `EISCONN`. The connection is made, so take that for success.
+    scripts: [connect-under-a-handler-fails-after-a-move]
+  - name: link-news-is-dropped
+    kind: wrong answer
+    text: >-
+      If a mover is killed in CRIU's dump, the task loses a netlink socket's unread news of its link. It may then think that link down.
+    scripts: [killed-mover-drops-link-news]
+  - name: projected-path-vanishes
+    kind: wrong answer
+    text: >-
+      A path in a pod's projected volume whose links the program has resolved is gone after a move, even if the volume never changes. Open such files by their usual paths.
+    scripts: [projected-path-vanishes]
+  - name: probe-standby-makes-an-unready-pod-ready
+    kind: wrong answer
+    text: >-
+      While a node's `perch-services` is down or paused, an unready pod becomes ready if a move freezes it. So does a pod that started meanwhile, if the agent is away too.
+    scripts: [probe-standby-makes-a-frozen-pod-ready, probe-standby-makes-an-unseen-pod-ready]
+  - name: restore-displaces-a-socket
+    kind: wrong answer
+    text: >-
+      If a service binds a Unix path just as CRIU restores a task that has that path, the task takes it, and gets the service's clients. Give each its own path.
+    scripts: [restore-displaces-a-socket]
+  - name: raw-clock-goes-back
+    kind: wrong answer
+    text: >-
+      In a live move between real hosts, `CLOCK_MONOTONIC_RAW` jumps forward or back by the difference of all that NTP has slewed their clocks, and `rdtsc` becomes the target's. Linux [has no offset for either](journal/hosts-differ.md#clocks). Use `CLOCK_MONOTONIC`.
+    stock: [move-sets-the-raw-clock-back]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -300,6 +383,26 @@ bugs:
     text: >-
       A queued drain whose rack has outgrown the whole budget holds up the drains behind it for as long as any host is out. Cancel it, or raise the budget.
     scripts: [grown-rack-blocks-the-queue-while-a-host-is-in-repair]
+  - name: suspended-client-blocks-a-restart
+    kind: crash or hang
+    text: >-
+      After an aborted cold move, a containerd container stays stopped while any client of containerd has an unread reply, even a suspended `ctr events`. Resume or end the process that the agent's log names.
+    scripts: [suspended-client-blocks-a-restart]
+  - name: hung-new-mover-is-missed
+    kind: crash or hang
+    text: >-
+      If a new mover hangs as it starts, and its agent restarts within 8 s, nothing kills it, and its task's move waits. Kill that process.
+    scripts: [hung-new-mover-outlasts-its-agent]
+  - name: finisher-changes-a-call
+    kind: crash or hang
+    text: >-
+      A large `write` to a Unix socket that was blocked during a live move goes on waiting if the reader then shuts its end down only for reading. Close that end instead.
+    scripts: [finisher-waits-on-a-half-shut-socket]
+  - name: killed-holder-keeps-a-robust-mutex
+    kind: crash or hang
+    text: >-
+      If a process is killed in its freeze, the robust mutexes that it holds in a shared file are never marked as abandoned, so others wait for ever.
+    scripts: [killed-holder-keeps-a-robust-mutex]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -342,6 +445,11 @@ bugs:
     text: >-
       A revocation misses a gateway or Go program with its own certificate on that machine, if that host is off. Retire that host, and revoke its name too.
     scripts: [revocation-misses-a-gateway-that-was-shut-down]
+  - name: network-policy-is-ignored
+    kind: hole
+    text: >-
+      Kubernetes accepts a NetworkPolicy, and nothing enforces it for Perch's pods. Keep them apart by [tenants](docs/reference/tenants.md).
+    scripts: [network-policy-is-ignored]
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -625,6 +733,53 @@ bugs:
     text: >-
       A container that forks after freeing over a sixteenth of its memory limit with `MADV_FREE` is refused in its freeze, and a dry run does not say so. Move it cold.
     scripts: [fork-of-lazily-freed-memory-keeps-a-task-from-moving]
+  - name: full-link-stalls-a-stream
+    kind: other promise
+    text: >-
+      While other traffic keeps a host's link full, its streams stall for over 2 s, and its moves can abort. Nothing is lost. Keep links under half full, or reserve a share for Perch.
+    scripts: [full-link-stalls-a-stream]
+  - name: gateway-repeats-a-datagram
+    kind: other promise
+    text: >-
+      If a gateway stalls or is cut off just after it has sent a task's datagram on, another gateway sends it again, so the outside host gets it twice.
+    tests:
+      - {package: internal/agent, name: TestADatagramLeavesOnceThoughItsGatewayFallsSilentBeforeItsEcho}
+  - name: packaged-target-refuses-most-tasks
+    kind: other promise
+    text: >-
+      Without `CAP_SYS_RESOURCE`, a target under the packaged unit refuses any task whose hard limit on cores is above 0, though a dry run passes it. Give the agent that capability, or raise its `LimitCORE`.
+    scripts: [dry-run-misses-a-targets-hard-limit]
+  - name: dry-run-misses-what-only-the-freeze-checks
+    kind: other promise
+    text: >-
+      A dry run passes a task with unread data in a pseudo-terminal, a JVM whose child is under 5 s old, and a Podman container with `--interactive`. Their live moves then abort in the freeze. Move those cold.
+    scripts: [dry-run-passes-unread-terminal-data, dry-run-passes-a-jvms-young-child, dry-run-passes-an-interactive-container]
+  - name: descriptors-in-flight-abort-a-move
+    kind: other promise
+    text: >-
+      Without `CAP_SYS_RESOURCE`, CRIU cannot move a program whose hard limit on descriptors is below the number that its user has in flight in Unix sockets. Lower only the soft limit.
+    scripts: [descriptors-in-flight-abort-a-move]
+  - name: power-cut-blocks-a-move-back
+    kind: other promise
+    text: >-
+      If a source loses power just after a live move, before it has synced the files that the task left, it refuses the task's return. Delete the file that the message names.
+    tests:
+      - {package: internal/move/part/files, name: TestATaskMovesBackToASourceThatLostPowerBeforeItsSync}
+  - name: linux-6-1-fails-tcp-tests
+    kind: other promise
+    text: >-
+      On Linux 6.1, a connection that waits to be accepted can fail to be carried. Use 6.12 or later.
+    stock: [waiting-connection-is-not-carried-on-linux-6-1]
+  - name: move-resets-half-closed-new-connections
+    kind: other promise
+    text: >-
+      If a client has sent its request and its end of file to a server whose accept queue is full, a move resets that connection. Give the server a backlog that fits its bursts.
+    scripts: [move-resets-half-closed-new-connections]
+  - name: cut-resets-connections-that-cookies-were-opening
+    kind: other promise
+    text: >-
+      A cut can reset connections whose handshake by SYN cookie was under way. Give the server a backlog that fits its bursts.
+    scripts: [cut-resets-connections-that-cookies-were-opening]
 
 # These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
-beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
+beyond_assumptions: []

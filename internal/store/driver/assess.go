@@ -255,14 +255,16 @@ func (r *drainer) keepDeadline(now time.Time) {
 }
 
 // cancelArrivals takes back the moves to a host that is about to end, since their tasks would have to move again in what
-// time is left. It spares a task that flees from a much nearer deadline, which gains time by arriving.
+// time is left. It spares a task that flees from a much nearer deadline, which gains time by arriving, and a cold
+// move under any deadline, which allows for only one stop.
 func (r *drainer) cancelArrivals(now time.Time, h *state.Host) {
 	for _, mv := range h.Moves() {
 		if mv.To != h.ID || mv.SourceGone {
 			continue
 		}
-		fled := r.drains[r.m.Host(mv.From).MovedBy()]
-		if fled == nil || fled.drain.Deadline == 0 || fled.timeLeft(now) > r.timeLeft(now)/2 {
+		source := r.drains[r.m.Host(mv.From).MovedBy()]
+		flees := source != nil && source.drain.Deadline != 0 && (mv.Cold() || source.timeLeft(now) <= r.timeLeft(now)/2)
+		if !flees {
 			r.cancelMove(mv, state.DeadlineNear)
 		}
 	}

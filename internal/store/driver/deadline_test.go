@@ -116,20 +116,22 @@ func TestATargetThatIsBusyWithAnotherArrivalIsNotBarred(t *testing.T) {
 
 func TestADeadlineTakesBackTheMovesToItsHost(t *testing.T) {
 	for name, c := range map[string]struct {
-		sourcesDeadline time.Duration
-		cancelled       bool
+		sourcesDeadline, deadline time.Duration
+		cancelled                 bool
 	}{
-		"the source has time":          {0, true},
-		"the source ends as soon":      {50 * time.Second, true},
-		"the source ends much earlier": {20 * time.Second, false},
+		"its task is already going cold": {5 * time.Second, 8 * time.Second, false},
+		"the source has time":            {0, time.Minute, true},
+		"the source ends as soon":        {50 * time.Second, time.Minute, true},
+		"the source ends much earlier":   {20 * time.Second, time.Minute, false},
 	} {
 		r := newRig(t, 3, 1)
 		r.freeze = time.Hour
 		task := r.create(1, "h0")
+		r.allowCold()
 		r.drain(state.StartDrain{Deadline: c.sourcesDeadline})
 		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
 		first := r.m.MoveOf(task).To
-		r.drainOf(state.StartDrain{Selection: hosts(r.m.Host(first).Name), Deadline: time.Minute})
+		r.drainOf(state.StartDrain{Selection: hosts(r.m.Host(first).Name), Deadline: c.deadline})
 		r.run(time.Second)
 		if cancelled := r.m.MoveOf(task).To != first; cancelled != c.cancelled {
 			t.Errorf("%s: the move was sent elsewhere: %v", name, cancelled)
