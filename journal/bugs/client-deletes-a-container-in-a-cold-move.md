@@ -26,7 +26,8 @@ The script asked for the file the moment that the client had ended. It now first
 
 **Still open.** A client that reads of the exit at once, and begins to delete only after the restart, leaves no trace in between. Its calls are those of an owner who means that, so nothing can refuse them.
 That is why `ctr run --rm`, the one such client that can be recognised, is still refused. `containerd-slow-client-deletes-a-restarted-container` shows it.
-To refuse every cold move while any client is connected would stop them on most hosts. The one cure is that containerd never sees the exit, which takes a stand-in above every container from its start.
+To refuse every cold move while any client is connected would stop them on most hosts. To hide the exit would take a stand-in above every container from its start, and would hang a client that waits for it.
+The container is still deleted, but [its files are now kept](slow-client-destroys-a-restarted-containers-files.md).
 
 **Tests.** `TestOnlyTheCtrThatRunsAContainerRemovesIt`, `TestAClientIsBehindUntilItHasRead`, and the scripts `containerd-paused-client-deletes-a-restarted-container`, `containerd-cold-abort-loses-another-clients-container`, `containerd-client-that-names-a-container-blocks-its-cold-move` and `containerd-cold-abort-loses-an-rm-container`.
 

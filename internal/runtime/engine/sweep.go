@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/runtime/engine/containerd"
+	"perch.example/perch/internal/runtime/salvage"
 	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/internal/runtime/wrapper"
 )
@@ -80,7 +81,15 @@ func (m *Mover) sweep(ctx context.Context) error {
 	_ = jobs.Wait()
 	limited, cancel := context.WithTimeout(ctx, enginePatience)
 	defer cancel()
-	return errors.Join(err, errors.Join(failures...), m.dropDrafts(), containerd.ReturnUnnoted(limited))
+	return errors.Join(err, errors.Join(failures...), m.dropDrafts(), containerd.ReturnUnnoted(limited), m.sweepSalvage())
+}
+
+func (m *Mover) sweepSalvage() error {
+	orphans, err := salvage.Machine.Sweep(time.Now())
+	for _, path := range orphans {
+		m.Logger.Warn("a container was deleted after an aborted cold move; in case that was a mistake, its files are kept for a week", "path", path)
+	}
+	return err
 }
 
 // dropDrafts removes those of checks that were cut short.

@@ -51,6 +51,8 @@ type Record struct {
 	Arrived bool `json:"arrived,omitempty"`
 	// Pod is nil unless the container is a Kubernetes pod's.
 	Pod *pod.Member `json:"pod,omitempty"`
+	// SalvageLayer is the writable layer of a containerd container that an abort has started, and empty for any other.
+	SalvageLayer string `json:"salvageLayer,omitempty"`
 }
 
 // Dir is a bundle with the configuration that the container began with.

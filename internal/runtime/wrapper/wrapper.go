@@ -198,6 +198,7 @@ func (c call) create(r, known *Record) (err error) {
 	if err := rejoinSharedMemory(config, r.Bundle, siblings); err != nil {
 		return err
 	}
+	r.prepareSalvage(config)
 	if err := errors.Join(bypassStandIn(config, r.Bundle), r.save(config)); err != nil {
 		return err
 	} else if r.Arrived {
@@ -316,6 +317,7 @@ func (c call) delete(r *Record) error {
 	if err := cmd.Run(); err != nil {
 		return err
 	}
+	r.salvageFiles()
 	return r.remove()
 }
 
