@@ -444,7 +444,9 @@ spec:
     spec:
       serviceAccountName: perch-controller
       priorityClassName: system-cluster-critical
-      tolerations: [{key: node-role.kubernetes.io/control-plane, effect: NoSchedule}]
+      tolerations:
+      - {key: node-role.kubernetes.io/control-plane, effect: NoSchedule}
+      - {key: perch.example/unreachable, effect: NoSchedule} # Only a controller lifts it, and every node may have it.
       topologySpreadConstraints:
       - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: perch-controller}}}
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}

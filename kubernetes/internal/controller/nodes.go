@@ -49,8 +49,11 @@ func (c *Controller) followNodes(ctx context.Context) error {
 // taint takes the zero host for a node whose agent has never registered. Such a node has no network, and so is not ready.
 func (c *Controller) taint(ctx context.Context, cached *corev1.Node, h client.Host) error {
 	wanted := &corev1.Node{Spec: corev1.NodeSpec{Taints: slices.Clone(cached.Spec.Taints)}}
-	setTaint(wanted, cordonTaint, h.State == client.HostCordoned)
-	setTaint(wanted, unreachableTaint, h.Unreachable || h.State == client.HostOff)
+	unreachable := h.Unreachable || h.State == client.HostOff
+	setTaint(wanted, cordonTaint, corev1.TaintEffectNoSchedule, h.State == client.HostCordoned)
+	setTaint(wanted, unreachableTaint, corev1.TaintEffectNoSchedule, unreachable)
+	// The controller tolerates that taint, since nothing else lifts it. This one sends it to a better node if there is any.
+	setTaint(wanted, unreachableTaint, corev1.TaintEffectPreferNoSchedule, unreachable)
 	if slices.Equal(wanted.Spec.Taints, cached.Spec.Taints) {
 		return nil
 	}
@@ -58,13 +61,13 @@ func (c *Controller) taint(ctx context.Context, cached *corev1.Node, h client.Ho
 	return c.edit(ctx, node, func() { node.Spec.Taints = wanted.Spec.Taints })
 }
 
-func setTaint(node *corev1.Node, key string, wanted bool) {
-	ours := func(t corev1.Taint) bool { return t.Key == key }
+func setTaint(node *corev1.Node, key string, effect corev1.TaintEffect, wanted bool) {
+	ours := func(t corev1.Taint) bool { return t.Key == key && t.Effect == effect }
 	switch {
 	case !wanted:
 		node.Spec.Taints = slices.DeleteFunc(node.Spec.Taints, ours)
 	case !slices.ContainsFunc(node.Spec.Taints, ours):
-		node.Spec.Taints = append(node.Spec.Taints, corev1.Taint{Key: key, Effect: corev1.TaintEffectNoSchedule})
+		node.Spec.Taints = append(node.Spec.Taints, corev1.Taint{Key: key, Effect: effect})
 	}
 }
 

@@ -83,8 +83,8 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		"one that has a checkpoint":      {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, checkpoint: true},
 		"one whose agent answers":        {wasNode: true},
 		"a host that never was a node":   {host: client.Host{Unreachable: true}},
-		"a node whose agent is silent":   {host: client.Host{Unreachable: true}, wasNode: true, isNode: true, taint: unreachableTaint},
-		"a node that Perch has cordoned": {host: client.Host{State: client.HostCordoned}, wasNode: true, isNode: true, taint: cordonTaint},
+		"a node whose agent is silent":   {host: client.Host{Unreachable: true}, wasNode: true, isNode: true, taint: unreachableTaint + ":NoSchedule" + unreachableTaint + ":PreferNoSchedule"},
+		"a node that Perch has cordoned": {host: client.Host{State: client.HostCordoned}, wasNode: true, isNode: true, taint: cordonTaint + ":NoSchedule"},
 		"a sound node":                   {wasNode: true, isNode: true},
 	} {
 		w, ctx := &world{T: t}, t.Context()
@@ -120,7 +120,7 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		w.must(kube.IgnoreNotFound(server.Get(ctx, kube.ObjectKey{Name: "n"}, node)))
 		var taints string
 		for _, taint := range node.Spec.Taints {
-			taints += taint.Key
+			taints += taint.ToString()
 		}
 		if left, stays := store.hosts["n"]; stays == c.retired || stays && left.State != c.host.State || taints != c.taint {
 			t.Errorf("%s: the hosts are %+v, and the node has the taints %q", name, store.hosts, taints)
