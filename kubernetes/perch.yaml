@@ -365,6 +365,23 @@ webhooks:
       oldObject != null && oldObject.?metadata.?ownerReferences.orValue([]).exists(was, was.apiVersion == 'v1' && was.kind == 'Pod' &&
       !object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == was.uid))
   sideEffects: None
+- name: liveness.perch.example # An agent that stops can lose two probes, for which kubelet must not restart a pod.
+  admissionReviewVersions: [v1]
+  clientConfig:
+    service: {namespace: perch-system, name: perch-webhook, path: /liveness}
+  rules:
+  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  namespaceSelector:
+    matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system]}]
+  matchConditions:
+  - name: has-a-low-threshold
+    expression: >-
+      (object.spec.containers + object.spec.?initContainers.orValue([])).exists(c,
+      c.?livenessProbe.?failureThreshold.orValue(3) < 3 && !has(c.livenessProbe.exec))
+  failurePolicy: Ignore # Pods must start while no controller runs.
+  reinvocationPolicy: IfNeeded # Another webhook may add a container.
+  sideEffects: None
+  timeoutSeconds: 3
 ---
 apiVersion: v1
 kind: Secret # The controller fills it.

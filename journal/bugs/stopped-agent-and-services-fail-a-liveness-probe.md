@@ -21,6 +21,7 @@ It cannot read specs, and passing everything would keep unreachable pods in thei
 
 **Still open.** The probe that is under way as an agent stops fails, which is fatal where `failureThreshold` is 1 (`stopped-agent-fails-a-probe-that-may-fail-only-once`). Its connection leads through a device that nobody reads, from before anyone can know.
 Only a relay for all probes could hide that. It would have to accept a TCP probe before it knew the answer, and its own pause would fail the same probe.
+New pods now [get a threshold that survives it](stopped-agent-fails-a-probe-that-may-fail-only-once.md).
 
 ## A crashing pod turned ready
 

@@ -95,6 +95,7 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 	mgr.GetWebhookServer().Register("/evict", serve(c.evict))
 	mgr.GetWebhookServer().Register("/tenant", serve(c.giveTenant))
 	mgr.GetWebhookServer().Register("/owners", serve(c.renewOwners))
+	mgr.GetWebhookServer().Register("/liveness", serve(raiseLivenessThresholds))
 	brief := func(r *reconcile.Request) logr.Logger {
 		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
 	}
