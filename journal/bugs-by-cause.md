@@ -32,10 +32,12 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A move took memory and disk that it had not reserved](bugs/arrival-takes-room-that-it-never-reserved.md)
 - [A replica's start deleted files that it had not made](bugs/backup-in-the-data-directory.md)
 - [A change to an agent's name, address, mounts or directory lost live tasks](bugs/changed-agent-loses-live-tasks.md)
+- [A claim that was named like a ConfigMap was never proved shared](bugs/claim-named-like-a-configmap-is-never-proved-shared.md)
 - [A clone took a live host's name, and stopped its programs](bugs/clone-displaces-a-live-host.md)
 - [A clone displaced a paused machine](bugs/clone-displaces-a-paused-machine.md)
 - [`Conn.Close` reset a peer that was still reading](bugs/close-resets-a-steady-reader.md)
 - [A DEL just after a reboot succeeded, and left its task](bugs/cni-del-succeeds-and-leaves-its-task.md)
+- [A cold move gave a Podman container the target's secret](bugs/cold-move-swaps-a-podman-secret.md)
 - [The continuous backup destroyed backups, and missed its own loss](bugs/continuous-backup-went-by-names.md)
 - [The CRIU mover cannot tell a `chmod` of `config.json` from a `cp -p` over it](bugs/criu-cannot-tell-a-chmod-from-a-copy.md)
 - [A container of `ctr run --rm --rootfs` was stopped for a cold move](bugs/ctr-rm-with-a-rootfs-moves-cold.md)
@@ -62,6 +64,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [Writes through a mapping were lost when /proc did not show the mapping rightly](bugs/mapped-writes-escaped-the-list-of-holds.md)
 - [Moves lost synced writes that went through a mapping](bugs/mapped-writes-were-passed-over.md)
 - [A move committed a volume that the target had changed](bugs/move-commits-a-volume-that-the-target-changed.md)
+- [A move left the files of an overlay mount behind](bugs/move-leaves-an-overlay-mounts-files-behind.md)
 - [A move lost a daemon whose first thread had ended](bugs/move-loses-a-headless-daemon.md)
 - [A move stopped a timerfd that was just due](bugs/move-stops-a-timerfd-that-is-due.md)
 - [A moved program lost its routes in a link bounce](bugs/moved-task-loses-its-routes-in-a-bounce.md)
@@ -96,6 +99,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A second hop's retry deleted objects of a running pod](bugs/second-hops-retry-deletes-what-its-twin-owns.md)
 - [Two JVMs of one user could not move](bugs/second-jvm-pins-the-first.md)
 - [After a move to another kernel, later live moves aborted](bugs/second-move-after-a-change-of-kernel.md)
+- [A Service's members got one another's answers](bugs/services-members-get-one-anothers-answers.md)
 - [`host.pem` outlived the change-over of two hosts in one directory](bugs/shared-certificate-outlives-a-change-over-of-two-hosts.md)
 - [A shared UDP port went to the wrong family (open across a move)](bugs/shared-udp-port-goes-to-the-wrong-family.md)
 - [A slow start made a deadline restart a task with minutes to spare](bugs/slow-start-makes-a-deadline-restart-a-task.md)
@@ -120,6 +124,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
 - [`Conn.Close` lost the reply to an unread upload](bugs/close-drops-the-reply.md)
 - [A cold move lost a program whose module the target lacked](bugs/cold-move-loses-a-program-whose-module-the-target-lacks.md)
+- [A connected UDP socket lost a Service's answers](bugs/connected-udp-socket-loses-a-services-answers.md)
 - [A container could start on files that were still arriving](bugs/container-starts-on-arriving-files.md)
 - [Each crash of a program that dials left a lost task](bugs/crashed-dialer-leaves-a-lost-task.md)
 - [With the CRIU mover, deleting a task killed its program at once](bugs/criu-deletion-gave-no-sigterm.md)
@@ -157,6 +162,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A cordon kept a listener from its own address](bugs/listen-again-fails-under-a-cordon.md)
 - [A server on `Listen` could not have its address back](bugs/listener-loses-its-address.md)
 - [A move changed what a mapping of an overwritten file shows](bugs/move-swaps-overwritten-data-under-a-mapping.md)
+- [A moved pod with a dot in its name could not look itself up](bugs/moved-pod-with-a-dot-cannot-resolve-its-host-name.md)
 - [A moved pod's Secret outlasted it](bugs/moved-pods-secret-outlasts-it.md)
 - [A move's target was listed as empty](bugs/moving-task-is-not-counted.md)
 - [TCP hung for two minutes when its way narrowed](bugs/narrowed-way-hangs-tcp.md)
@@ -173,6 +179,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)
 - [Between two hops, a pod did not hear from its owner](bugs/pod-between-hops-belongs-to-nobody.md)
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
+- [A move swapped the files of a read-only subPath](bugs/pod-move-swaps-a-read-only-subpath.md)
 - [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
 - [Pods reached other tenants' pods through `eth1`](bugs/pods-cross-tenants-on-eth1.md)
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
@@ -187,7 +194,9 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A step that replaced its namespace and then failed got no `discard`](bugs/replaced-namespace-gets-no-discard.md)
 - [A replica that restarted at another address stopped all repairs](bugs/replica-at-another-address.md)
 - [Replicas that disagreed went on serving](bugs/replicas-that-disagree-serve-on.md)
+- [A restart between two hops gave a pod another name for good](bugs/restart-between-hops-gives-a-pod-another-name-for-good.md)
 - [A restarted sender's acknowledged messages were dropped](bugs/restart-drops-acknowledged-messages.md)
+- [A restart after a move reset the owner of a volume with a device](bugs/restart-resets-the-owner-of-a-moved-volume-with-a-device.md)
 - [A gateway that restarts during its drain is listed as safe](bugs/restarted-gateway-is-listed-as-safe.md)
 - [A crashed dialer still left a lost task](bugs/restored-dialer-leaves-a-lost-task.md)
 - [A key stage that was run too early locked the operator out](bugs/retire-too-early-locks-out.md)
@@ -223,6 +232,7 @@ The copy lacked something that the source had, or had it in another form.
 - [The source's cached writes missed a shared server](bugs/cached-writes-miss-a-shared-server.md)
 - [A task's own firewall cut the closed connections that a move rebuilt](bugs/closed-connection-behind-a-firewall.md)
 - [A cold move empties a container's tmpfs](bugs/cold-move-empties-a-containers-tmpfs.md)
+- [A move dropped what a logging binary had yet to read](bugs/containerd-move-drops-what-a-logger-has-yet-to-read.md)
 - [What containers shared was split, repeated or dropped](bugs/containers-share-what-criu-splits.md)
 - [A moved container lacked part of what its runtime had given it](bugs/copy-lacked-part-of-the-runtimes-state.md)
 - [A CRIU move drops a program's keys and lifts its Landlock sandbox](bugs/criu-dropped-keys-and-sandboxes.md)
@@ -270,6 +280,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
 - [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
 - [A move turned an urgent byte into an ordinary one](bugs/move-sent-urgent-data-as-ordinary.md)
+- [A move shrank a `/dev/shm` that had been enlarged](bugs/move-shrinks-an-enlarged-dev-shm.md)
 - [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
 - [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
@@ -323,6 +334,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move's own route messages stopped the next move](bugs/move-leaves-a-route-watcher-unmovable.md)
 - [A move misled a goroutine inside SQLite](bugs/move-misleads-a-goroutine-in-sqlite.md)
 - [A move gave a Unix client a name](bugs/move-names-a-unix-client.md)
+- [A move filled an emptied volume from the image again](bugs/move-refills-an-emptied-volume-from-its-image.md)
 - [A move told a parent again of a child's end](bugs/move-repeats-a-zombies-sigchld.md)
 - [The fix for repeated edges silenced a signalfd](bugs/move-silences-a-signalfd.md)
 - [What a move cannot yet hide from a program](bugs/move-still-disturbs-a-program.md)
@@ -331,6 +343,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A moved pod read that it had no labels](bugs/moved-pod-reads-that-it-has-no-labels.md)
 - [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
+- [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
 - [A move delays a running task's close](bugs/round-delays-a-close.md)
@@ -834,21 +847,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [A claim that was named like a ConfigMap was never proved shared](bugs/claim-named-like-a-configmap-is-never-proved-shared.md)
-- [A cold move gave a Podman container the target's secret](bugs/cold-move-swaps-a-podman-secret.md)
-- [A connected UDP socket lost a Service's answers](bugs/connected-udp-socket-loses-a-services-answers.md)
-- [A move dropped what a logging binary had yet to read](bugs/containerd-move-drops-what-a-logger-has-yet-to-read.md)
-- [A move left the files of an overlay mount behind](bugs/move-leaves-an-overlay-mounts-files-behind.md)
-- [A move filled an emptied volume from the image again](bugs/move-refills-an-emptied-volume-from-its-image.md)
-- [A move shrank a `/dev/shm` that had been enlarged](bugs/move-shrinks-an-enlarged-dev-shm.md)
-- [A moved pod with a dot in its name could not look itself up](bugs/moved-pod-with-a-dot-cannot-resolve-its-host-name.md)
-- [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
-- [A move swapped the files of a read-only subPath](bugs/pod-move-swaps-a-read-only-subpath.md)
-- [A restart between two hops gave a pod another name for good](bugs/restart-between-hops-gives-a-pod-another-name-for-good.md)
-- [A restart after a move reset the owner of a volume with a device](bugs/restart-resets-the-owner-of-a-moved-volume-with-a-device.md)
-- [A Service's members got one another's answers](bugs/services-members-get-one-anothers-answers.md)

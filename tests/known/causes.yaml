@@ -56,6 +56,7 @@ checkpoint-over-distance: timer
 checkpoints-pile-up: limit
 checks-excused-too-much: test
 ci-needs-amx: test
+claim-named-like-a-configmap-is-never-proved-shared: guess
 claims-of-arriving-volumes: several
 claims-refused-harmless-moves: several
 client-deletes-a-container-in-a-cold-move: platform
@@ -80,13 +81,16 @@ cold-move-leaves-a-record-without-its-snapshot: half-done
 cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
 cold-move-starts-a-program-in-another-directory: platform
+cold-move-swaps-a-podman-secret: guess
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
 congested-writers-deadlock: limit
+connected-udp-socket-loses-a-services-answers: missed-case
 container-starts-on-arriving-files: missed-case
 container-with-a-terminal-never-moves: platform
 containerd-cannot-move-back-after-an-ip-netns-add: platform
 containerd-cannot-restart-in-a-cold-move: platform
+containerd-move-drops-what-a-logger-has-yet-to-read: not-carried
 containers-share-what-criu-splits: not-carried
 containers-were-listed-once: race
 continuous-backup-went-by-names: guess
@@ -357,6 +361,7 @@ move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
 move-keeps-a-divided-area-apart: not-carried
 move-leaves-a-route-watcher-unmovable: side-effect
+move-leaves-an-overlay-mounts-files-behind: guess
 move-loses-a-file-of-podman-cp: race
 move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
@@ -369,9 +374,11 @@ move-makes-lazily-freed-memory-permanent: not-carried
 move-misleads-a-goroutine-in-sqlite: side-effect
 move-misses-a-late-writer: race
 move-names-a-unix-client: side-effect
+move-refills-an-emptied-volume-from-its-image: side-effect
 move-reopens-a-containers-ended-input: not-carried
 move-repeats-a-zombies-sigchld: side-effect
 move-sent-urgent-data-as-ordinary: not-carried
+move-shrinks-an-enlarged-dev-shm: not-carried
 move-silences-a-signalfd-in-an-inherited-epoll-set: not-carried
 move-silences-a-signalfd: side-effect
 move-splits-descriptors-that-two-containers-share: not-carried
@@ -387,6 +394,7 @@ moved-jvm-cannot-kill-its-child: not-carried
 moved-pod-keeps-its-old-memory-limit: platform
 moved-pod-loses-what-it-makes: not-carried
 moved-pod-reads-that-it-has-no-labels: side-effect
+moved-pod-with-a-dot-cannot-resolve-its-host-name: missed-case
 moved-pods-secret-outlasts-it: missed-case
 moved-socket-reneges: not-carried
 moved-task-loses-its-routes-in-a-bounce: guess
@@ -467,7 +475,9 @@ plan-enters-an-excluded-rack: missed-case
 plan-misreads-numbers: interface
 pod-between-hops-belongs-to-nobody: missed-case
 pod-move-deletes-on-any-surprise: missed-case
+pod-move-opens-a-claims-private-files: side-effect
 pod-move-passes-over-mounts: guess
+pod-move-swaps-a-read-only-subpath: missed-case
 pod-that-fails-in-its-copy-and-recovers-stays-unready: side-effect
 pod-that-recovers-after-its-move-stays-unready: side-effect
 pod-with-a-slow-exec-probe-is-evicted: timer
@@ -530,8 +540,10 @@ replica-at-another-address: missed-case
 replica-on-a-slow-link: limit
 replicas-that-disagree-serve-on: missed-case
 reserved-names: interface
+restart-between-hops-gives-a-pod-another-name-for-good: missed-case
 restart-drops-acknowledged-messages: missed-case
 restart-gate-passes-dead-router: partial-view
+restart-resets-the-owner-of-a-moved-volume-with-a-device: missed-case
 restarted-agent-cuts-off-a-stopping-container: half-done
 restarted-gateway-is-listed-as-safe: missed-case
 restarted-router-ends-dns: partial-view
@@ -621,6 +633,7 @@ second-restore-reopens-a-drained-host: lost-history
 second-upgrades-restore-finishes-it: lost-history
 server-out-of-descriptors-never-moves: limit
 server-refuses-for-an-hour: limit
+services-members-get-one-anothers-answers: guess
 services-udp-backend: not-carried
 setting-makes-a-drain-kill: interface
 settings-that-cannot-work: interface
