@@ -68,6 +68,7 @@ type kernel struct {
 	affine, byPod *ebpf.Map
 
 	applied       table
+	appliedLimit  int // the slotLimit of that table
 	appliedAffine map[frontend]bool
 	listed        listing
 	departed      departures
@@ -120,38 +121,52 @@ func (k *kernel) setAffine(all map[frontend]bool) (err error) {
 	return err
 }
 
-// apply writes what has changed, in an order that always leaves a connecting socket a backend.
+// apply writes what has changed. It frees slots before it takes any, so that they never run out in between.
 func (k *kernel) apply(t table) (err error) {
-	for f, backends := range t {
-		old, known := k.applied[f]
-		if known && slices.Equal(old, backends) {
-			continue
-		}
-		self := endpointOf(f.AddrPort, f.protocol, 0)
-		for _, b := range backends {
-			err = errors.Join(err, k.offered.Put(pairing{f, b}.key(), uint32(0)))
-			delete(k.departed, pairing{f, b})
-		}
-		slots := f.slots(backends)
-		for i, b := range slots {
-			err = errors.Join(err, k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
-		}
-		err = errors.Join(err, k.services.Put(self, service{uint32(len(slots)), f.mark()}))
-		k.trim(f, old, backends)
-	}
-	for f, old := range k.applied {
+	limit := t.slotLimit(int(k.backends.MaxEntries()))
+	for f := range k.applied {
 		if _, stays := t[f]; !stays {
 			err = errors.Join(err, k.services.Delete(endpointOf(f.AddrPort, f.protocol, 0)))
-			k.trim(f, old, nil)
+			k.trim(f, nil, 0)
 		}
 	}
-	k.applied = t
+	var growing []frontend
+	for f, backends := range t {
+		old, known := k.applied[f]
+		had, needs := f.slotCount(old, k.appliedLimit), f.slotCount(backends, limit)
+		switch {
+		case needs > had:
+			growing = append(growing, f)
+		case !known || !slices.Equal(old, backends) || limit != k.appliedLimit:
+			err = errors.Join(err, k.put(f, backends, limit))
+		}
+	}
+	for _, f := range growing {
+		err = errors.Join(err, k.put(f, t[f], limit))
+	}
+	k.applied, k.appliedLimit = t, limit
+	return err
+}
+
+// put writes a frontend's backends, in an order that always leaves a connecting socket one.
+func (k *kernel) put(f frontend, backends []netip.AddrPort, limit int) (err error) {
+	for _, b := range backends {
+		err = errors.Join(err, k.offered.Put(pairing{f, b}.key(), uint32(0)))
+		delete(k.departed, pairing{f, b})
+	}
+	slots := f.slots(backends, limit)
+	for i, b := range slots {
+		err = errors.Join(err, k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
+	}
+	err = errors.Join(err, k.services.Put(endpointOf(f.AddrPort, f.protocol, 0), service{uint32(len(slots)), f.mark()}))
+	k.trim(f, backends, len(slots))
 	return err
 }
 
 // trim removes entries that nothing leads to any more, so one that stays does no harm.
-func (k *kernel) trim(f frontend, old, now []netip.AddrPort) {
-	for i := f.slotCount(now); i < f.slotCount(old); i++ {
+func (k *kernel) trim(f frontend, now []netip.AddrPort, slots int) {
+	old := k.applied[f]
+	for i := slots; i < f.slotCount(old, k.appliedLimit); i++ {
 		_ = k.backends.Delete(endpointOf(f.AddrPort, f.protocol, uint64(i)))
 	}
 	for _, b := range old {

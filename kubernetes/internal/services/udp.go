@@ -19,24 +19,41 @@ import (
 
 // This file does for UDP what conntrack does under kube-proxy: a socket keeps its backend, until that leaves.
 
-// slotCount returns among how many numbers a socket picks.
-func (f frontend) slotCount(backends []netip.AddrPort) int {
+// A UDP frontend has fewSlots for up to 16 backends, and manySlots for more, so that each gets an even share.
+const fewSlots, manySlots = 251, 4093
+
+// slotLimit returns the most slots that each UDP frontend can have, if the whole table is to fit in room.
+func (t table) slotLimit(room int) int {
+	for _, limit := range []int{manySlots, fewSlots} {
+		total := 0
+		for f, backends := range t {
+			total += f.slotCount(backends, limit)
+		}
+		if total <= room {
+			return limit
+		}
+	}
+	return 0
+}
+
+// slotCount returns among how many numbers a socket picks. It exceeds the limit only to give each backend one.
+func (f frontend) slotCount(backends []netip.AddrPort, limit int) int {
 	switch {
-	case f.protocol != unix.IPPROTO_UDP || len(backends) < 2:
+	case f.protocol != unix.IPPROTO_UDP || len(backends) < 2 || len(backends) > limit:
 		return len(backends)
 	case len(backends) <= 16:
-		return 251
+		return fewSlots
 	}
-	return 4093
+	return limit
 }
 
 // slots gives each number the backend that draws highest for it. So all nodes agree, and a backend that comes or goes
 // takes or gives up only its own share.
-func (f frontend) slots(backends []netip.AddrPort) []netip.AddrPort {
-	if f.protocol != unix.IPPROTO_UDP {
+func (f frontend) slots(backends []netip.AddrPort, limit int) []netip.AddrPort {
+	if f.protocol != unix.IPPROTO_UDP || len(backends) > limit {
 		return backends
 	}
-	slots := make([]netip.AddrPort, f.slotCount(backends))
+	slots := make([]netip.AddrPort, f.slotCount(backends, limit))
 	highest := make([]uint64, len(slots))
 	for _, b := range backends {
 		seed := sha256.Sum256([]byte(b.String()))

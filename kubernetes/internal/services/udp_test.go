@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cilium/ebpf"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -143,5 +144,42 @@ func TestAUDPSocketTakesOnlyItsOwnBackendForTheService(t *testing.T) {
 			}
 		}
 		start() // which knows nothing of the sockets
+	}
+}
+
+func TestUDPPortsShareTheSlotsThatThereAre(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("BPF needs root")
+	}
+	k := must(newKernel())
+	defer k.close()
+	must(0, k.backends.Close())
+	k.backends = must(newMap(programName, ebpf.Hash, endpoint{}, 2*manySlots, unix.BPF_F_NO_PREALLOC))
+	var backends []netip.AddrPort
+	for port := range uint16(17) {
+		backends = append(backends, netip.AddrPortFrom(netip.IPv6Loopback(), 1+port))
+	}
+	for _, step := range []struct{ ports, slots int }{{2, manySlots}, {3, fewSlots}, {40, len(backends)}, {32, fewSlots}, {2, manySlots}} {
+		all := table{}
+		for port := range uint16(step.ports) {
+			all[frontend{netip.AddrPortFrom(netip.MustParseAddr("fd00:96::1"), 1+port), unix.IPPROTO_UDP}] = backends
+		}
+		if err := k.apply(all); err != nil {
+			t.Fatalf("%d ports: %.200v", step.ports, err)
+		}
+		for f := range all {
+			var got service
+			must(0, k.services.Lookup(endpointOf(f.AddrPort, f.protocol, 0), &got))
+			if int(got.Slots) != step.slots {
+				t.Errorf("one of %d ports has %d slots, want %d", step.ports, got.Slots, step.slots)
+			}
+		}
+		entries := 0
+		for each := k.backends.Iterate(); each.Next(new(endpoint), new(endpoint)); {
+			entries++
+		}
+		if entries != step.ports*step.slots {
+			t.Errorf("%d ports take %d slots", step.ports, entries)
+		}
 	}
 }
