@@ -19,6 +19,7 @@ mention were all models.
 | [separate-machines](separate-machines.md) | Drains of containers on nine machines: 0.6, CRIU and the standby, and what binds |
 | [whole-rack](whole-rack.md) | The whole rack on 135 machines: what held, what broke, and what binds |
 | [where-the-time-goes](where-the-time-goes.md) | The whole rack beside its limit: each phase, what the machines did, and why the last were last |
+| [cost-of-the-fixes-of-0-8](cost-of-the-fixes-of-0-8.md) | What they cost a drain, together |
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
@@ -136,6 +137,7 @@ mention were all models.
 | [simulation](simulation.md) | The simulation, and the bugs that it found |
 | [audit](audit.md) | The check from the outside, and what it found |
 | [kernel-and-cni](kernel-and-cni.md) | What Perch assumes of UDP, TUN and CNI, and where that was wrong |
+| [leads-of-0-8](leads-of-0-8.md) | Suspicions that the independent tests had no time for |
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
 | [admitted-bugs](admitted-bugs.md) | What became of each bug that only the journal or the manual admitted |
 | [weakened-checks](weakened-checks.md) | A verdict on each check that had come to ask less |

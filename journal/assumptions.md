@@ -11,6 +11,6 @@ Every node that is left has the same state in both runs, so it must act the same
 **A full link.** A first-in, first-out queue that others keep full drops a share of whatever is sent, and that share is not ours to choose. Sending more copies takes the link from its other users, and invites them to do the same.
 Only the link's owner can reserve a share.
 
-**The decision.** Both are assumptions in the guarantees. Their scripts stay, under `beyond_assumptions`, to show what happens. This is an argument, and nothing was measured for it.
+**The decision.** Both are assumptions in the guarantees. Their scripts stay, under `beyond_assumptions`, to show what happens. This is an argument, and nothing was measured for it. Since 0.8 they are on the list of open bugs instead, because a weaker promise is no fix.
 
 Retries that feed an overload, and TCP's timer, look similar but are Perch's own doing. They stay on the list.

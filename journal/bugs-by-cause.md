@@ -847,3 +847,11 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [A slow client of containerd destroyed a restarted container's files](bugs/slow-client-destroys-a-restarted-containers-files.md)
+- [An agent's stop restarted a pod whose liveness probe may fail only once](bugs/stopped-agent-fails-a-probe-that-may-fail-only-once.md)
+- [With every node tainted, no controller could start to lift the taints](bugs/tainted-nodes-never-get-a-controller.md)

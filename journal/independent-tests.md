@@ -386,3 +386,22 @@ Another tester read b17d6941, 02406da7 and b704e315, found them sound, and repea
 
 **The failure is unexplained.** The checker said 99 times that "a router gave a name's wrong holder", first 0.7 s into a vouch. Its record was not kept. Two replays of that seed held, as did four seeds with many vouches.
 The tester suspects the checker: `namer` in `tests/checker/names.go` leaves out writes whose outcome is unknown because their request was forgotten, and those may have committed. Such writes came at every later vouch. That is not proved, so a wrong answer by a router is not ruled out.
+
+## Release 0.8
+
+Three tests took the release, and four took the first fixes. Their leads are in [leads-of-0-8](leads-of-0-8.md). All shared one machine, whose load was often over 100, so their times mean little.
+
+| Part | Commit | Found | Held |
+|---|---|---|---|
+| The core, with a record of clients' requests | cef49522 and later | 12, all in drains; 6 restart a task that could move live | 65 drains with bad disks; 113 cold moves under 173 faults; 166,000 requests under both engines; three rounds of `tests/checker` |
+| Clients and connectors | a7c67309 | 20, of which 6 lose data | 111 moves of a Podman 5 pod under faults, with 40,529 confirmed writes |
+| The operator's tools, and the roll | 9bc66179 to 6564bc17 | 8, of which 3 lose data and 2 are regressions | Seven rolls from 0.7, back and on; stored data of 0.3 to 0.7; 102 variants of settings |
+| The fixes to the packet path | 34c3161c | 7, of which 5 are regressions | 230,000 checked requests through moves, cuts and starvation; the caller's collapse is gone |
+| The fixes to moves | 4a3eed2b or just after | 5, of which 4 are regressions, one with a loss | 40 moves under constant faults and signals; 14 cases to and from 0.7 |
+| The fixes to drains | ec8ce736 or just before | 8, of which 6 are regressions, one with a loss | Replicas of both releases agreed in 13 drains |
+| The fixes to runtimes and pods | d291f03d and later | 10, of which 7 are regressions, two with a loss | Repeated moves of ordinary Podman containers and pods, with restarts |
+
+**Again every group of fixes broke something that its own tests passed.** The record of containers does not judge the 2 s. The test of runtimes ran for 15 minutes, and not under CRIU.
+
+**Changed tests.** Each was read by someone who had not changed it. Two of Kubernetes' were weaker, and each hid a regression. The standby's rig no longer covers the form of deleted files that a target of 0.7 gets.
+`dry-run-in-mid-upgrade-ignores-max-stall` and `host-of-the-last-release-drops-a-programs-max-stall` lost their trigger when they were aimed at 0.7.

@@ -83,6 +83,11 @@ bugs:
     text: >-
       If a client deletes the twin of a StatefulSet pod's second hop by its UID and in the foreground, objects that were given to that twin are deleted, though the pod lives. Delete in the background.
     scripts: [foreground-deletion-of-a-twin-deletes-a-pods-objects]
+  - name: cold-move-loses-a-podman-cp-into-a-mounted-directory
+    kind: lost data
+    text: >-
+      A `podman cp` into a host's directory that moves with the container can succeed after the last round, and its file is lost. Copy files after the move.
+    scripts: [cold-move-loses-a-podman-cp-into-a-mounted-directory]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -311,6 +316,16 @@ bugs:
     text: >-
       In a live move between real hosts, `CLOCK_MONOTONIC_RAW` jumps forward or back by the difference of all that NTP has slewed their clocks, and `rdtsc` becomes the target's. Linux [has no offset for either](journal/hosts-differ.md#clocks). Use `CLOCK_MONOTONIC`.
     stock: [move-sets-the-raw-clock-back]
+  - name: cold-move-undoes-a-podman-rm
+    kind: wrong answer
+    text: >-
+      `podman rm --force` or `ctr task delete --force` can succeed while a cold move copies the stopped container, which then runs on the target.
+    scripts: [cold-move-undoes-a-podman-rm]
+  - name: move-undoes-a-podman-rename
+    kind: wrong answer
+    text: >-
+      `podman rename` and `ctr container label` succeed during a copy, and the move undoes them. Repeat them on the target.
+    scripts: [move-undoes-a-podman-rename]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -780,6 +795,3 @@ bugs:
     text: >-
       A cut can reset connections whose handshake by SYN cookie was under way. Give the server a backlog that fits its bursts.
     scripts: [cut-resets-connections-that-cookies-were-opening]
-
-# These scripts break an assumption of docs/reference/guarantees.md, and show what then happens.
-beyond_assumptions: []

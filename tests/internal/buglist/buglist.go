@@ -12,8 +12,6 @@ import (
 // A List is the content of tests/known/open.yaml.
 type List struct {
 	Bugs []Bug `yaml:"bugs"`
-	// BeyondAssumptions names the scripts that break an assumption of docs/reference/guarantees.md, and so are expected to fail.
-	BeyondAssumptions []string `yaml:"beyond_assumptions"`
 }
 
 // A Bug is open.

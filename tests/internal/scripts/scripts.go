@@ -94,9 +94,6 @@ func openBugs(checkout string) (map[string]string, error) {
 		return nil, err
 	}
 	bugOf := map[string]string{}
-	for _, script := range list.BeyondAssumptions {
-		bugOf[script] = script
-	}
 	for _, b := range list.Bugs {
 		for _, script := range b.Scripts {
 			bugOf[script] = b.Name

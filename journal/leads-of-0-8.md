@@ -1,0 +1,65 @@
+# Leads that the tests of 0.8 had no time for
+
+These are suspicions, from reading the code or from a single run. None has a script, so none is on the list of open bugs. Each is worth a try.
+
+## The core
+
+None of these was run, unless it says so.
+
+- `Setbacks.Cold` sticks: once a target has refused a hurried cold move, the task stays cold though the deadline is put off.
+- A cold move that is still copying, with its task running, is not taken back when the deadline is lifted or cold moves are forbidden again.
+- An obstacle that passes by itself, such as an `exec` of a few seconds, uses up three tries in about 2 s, so the task goes cold with most of a deadline left. The manual allows that.
+- A target whose disk hangs is shunned for only 2 s after each failure of 30 s, so a drain with `--parallel 1` can pay that several times.
+- Room that `fallocate` reserved may count as files to copy under a deadline.
+- Seen three times: a target whose disk hangs for some seconds gives "the standby's clocks are behind", which freezes the task in vain and counts as one of the standby's two tries.
+- Seen once: the source's disk went read-only in a Podman cold move's preparation. Later moves failed with "its containers have yet to start again", though the container had never stopped.
+- Not tried: a record of gRPC clients with groups and the budget, and a read error in one sector.
+
+## Clients and connectors
+
+- The confusion of names at volumes.go:79 should also mark an emptyDir as pinned, **so that it is not copied**, if a CSI volume with a subPath has its name. Read, not run: the rig has no CSI driver.
+- A Deployment's pod with a `subdomain` gains a `hostname` in its EndpointSlice at its first move (seen), which should change its name in cluster DNS.
+- A pod with a listener on `eth1`'s address fails only in CRIU's restore (seen). A `ramfs` mount, or a disk's, fails only in CRIU's dump (seen). Neither is found before the freeze.
+- A Podman pod whose `--volume` has `noexec` is refused, since pod.go passes only `ro` on (seen).
+- `boot_id` changes between real hosts, and is not in the list of what a program can notice. A containerd container with no host name of its own should get the target's in a cold move. Neither was run.
+- Podman's `--health-startup-cmd` should run again on the target, since a restore keeps no health state. It needs systemd.
+- Read only, with nothing found: the packages `client`, `host`, `mover` and `tcprepair`, gateways, and routers' DNS. Not tried: the gRPC and JSON API, runc alone, and real servers that the census lacks.
+
+## The operator's tools
+
+- **A move with a host of 0.7 still meets 0.7's losses,** as upgrades.md says. From a source of 0.7: `move-makes-lazily-freed-memory-permanent`, `move-refills-freed-shared-memory` and `move-swells-the-children-of-several-threads` kill the container. To a target of 0.7: `standby-gives-a-tmpfs-file-its-directorys-acl` and `move-back-makes-dlopen-give-another-library` fail, and an overfull pipe is refused. The guide still offers to drain each host before its upgrade, which makes every source one of 0.7. open.yaml should say so.
+- **`holds-stopped-clusters-open-whole` failed once by chance,** at a load of 170, and its failing part passed when repeated. Its client ends after 30 s, and the last comparison then misses that task.
+- The fix for modules leaves `/usr/lib` out, which only its journal file says. The fix for directories leaves 0.7's programs as they were.
+- If the cluster's directory is replaced whole (by `mv`, or a link), a running program of root lists the new one. security.md says that it sees that empty. No script.
+- The binary's find needs no upgrade. With equal binaries, a target that lacks any other name of that directory refuses the program too (seen once).
+- From the code: a program whose input is a socket may move cold, and loses that input. `host off` of a checkpoint's keeper says nothing of the checkpoint.
+- `holds-standbys-checkpoint-resumes` failed in its set-up under a rig for mixed releases, so a standby's checkpoint across releases is untested.
+- Not tried: vouches, replacing replicas and revocations in mid-roll, cold moves under runc alone, and the guide's pages as a whole.
+
+## The packet path
+
+- One Multipath connection (off by default) counted a `DSSCorruptionFallback` after a cut, and none on 0.7. The Watch resends old data under the latest header's options. Its bytes were right.
+- A second segment that overtakes a first of 1 to 3 bytes could pass as a cookie, and the server would miss those bytes. With a gateway's MSS it gave only resets.
+- A paused gateway's device holds inward first segments, which could repeat a request at a task once the outside has failed over. Not run.
+- Not tried: jumbo and narrowing paths, and round trips over 40 ms.
+
+## Moves
+
+- Under CRIU, and from or to 0.7, a memfd loses the room that `posix_fallocate` reserved. 0.7 does that too. A standby of 0.8 keeps it.
+- An accepted socket with an unread `TCP_SAVED_SYN` is now refused, as intended.
+- Dry runs say live for a loopback connection that waits under `TCP_DEFER_ACCEPT`, and for an unread Unix datagram with `SO_PASSCRED`; both abort in the freeze. Not compared with 0.7.
+- Only reasoned: sizer.go takes the most that one process has of lazily freed pages, so several families can each keep a sixteenth. SQLite's translation also follows CRIU's comparison. Ruby's `File::Stat` and gawk may be refused as Perl is.
+- Not run: the census, real PHP-FPM or Apache with many modules, pods, cgroup v2, and the changes to netguest.
+
+## Drains
+
+- **`tests/checker`, seed 7712 with `-exact=false -tasks 40 -seconds 40 -faults vouch,store,host`, failed once,** on crowded cores, and was not repeated. It said "a live peer was called gone" for an echo task whose host had been killed just as a vouch began, and which the reopened store listed as lost. The task was dead, so that looks like the checker's mistake (`died`, history.py:661). One stream also waited 2.41 s across that reopening, which is not explained.
+- Once, a second live move began after `deadline_near`, and was cancelled too. `hurried` may flap (driver/assess.go, `keepDeadline`), and each flap marks one more sound host.
+- By reading: a task that was unmovable under another drain's limit stays so when that drain is changed or cancelled. `givesUp` counts a host with no room as untried, against the manual's table.
+- Only read: the backups' `refuseNested`, the recipe's directory, `/usr/local` in cold moves, and the CLI's changes. Not tried: 512 cold moves at once, and the simulation's random runs.
+
+## Runtimes and pods
+
+- A kept checkpoint's container cannot be removed with `podman rm --force`: it fails after 30 s, and under 0.7 after 5 s.
+- The controller's `fellBack`, pods' limits, the CRIU engine, Podman 5 and runc alone were read or skipped, not played. No random faults under load were played.
+- By the code, a pod whose agent dies with its gate closed cannot be killed by kubelet either.
