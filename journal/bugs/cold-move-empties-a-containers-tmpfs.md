@@ -1,6 +1,6 @@
 # A cold move empties a container's tmpfs
 
-**Found by** an independent test of files. It is open, and `cold-move-empties-a-containers-tmpfs` shows it. `aborted-cold-move-empties-a-tmpfs` showed it for a move that aborts, which is [fixed under Podman](#an-aborted-move).
+**Found by** an independent test of files. It is open, and `cold-move-empties-a-containers-tmpfs` shows it. So do `aborted-cold-move-empties-a-tmpfs` and `cold-move-to-a-host-of-0-5-empties-a-tmpfs`.
 
 **How it shows.** The container loses its files in tmpfs mounts and `/dev/shm`, and its edit of `/etc/hosts`.
 
@@ -20,24 +20,14 @@ Sockets were left out, `/run` and `/dev` started afresh, and a target of 0.5 was
 **Why it was undone.** One container needs a name kept that another needs gone, and nothing in the files tells which. Every container has started with an empty tmpfs, and none with a used one.
 To end a healthy container is worse than to give it what a restart does. To drop pipes would mend `mkfifo`, but not `mkdir` or `O_EXCL`.
 
-## An aborted move
+## A second try, for aborted moves, was undone too
 
-Nothing in the files tells whether a container can start with them, but the container does. So it is tried with them, and starts without them only if it fails.
+Commit 4eb5332d had the process that holds a Podman container through its cold move keep a mount of each tmpfs. After an abort, `perch-runc` put that file system in the new one's place.
+The engine then watched the container for 2 s, and started it again with an empty tmpfs if it failed. That mended `aborted-cold-move-empties-a-tmpfs`, but an independent test of the runtimes found two new bugs:
 
-**Fix.** The process that holds a Podman container through its cold move also keeps a mount of each tmpfs. It outlives the agent. If the move aborts, `perch-runc` puts that very file system in the new one's place, between `runc create` and `runc start`.
-Nothing is copied, so the faults of memory and room in the table cannot arise. Sockets and named pipes are removed, and a tmpfs in which no file has contents is not given back.
-The engine then watches such a container for 2 s. If it exits with a failure, it is started again, with an empty tmpfs.
-
-**Cost.** Such an abort takes 2 s longer, in which the container has no network. One that fails on its old files later than that stays stopped, unless it has a restart policy. The kept pages no longer count against the container's memory limit.
-
-**Tests.** `aborted-cold-move-empties-a-tmpfs`, `holds-aborted-cold-move-starts-what-needs-an-empty-tmpfs` and `TestATmpfsWithDataOutlastsItsContainer`.
-
-## What remains
-
-| Case | Why, or what is left to try |
+| Script | What broke |
 |---|---|
-| A cold move that commits | The undone copy, with this trial after it. The source has released the task by then, so a late failure would end it at every such move, and not only at an abort. |
-| An abort under containerd, or runc alone | Neither has the holding process. containerd's client may also delete a container that fails its trial, and its writable layer with it. A stand-in would have to hide that exit. |
-| `/dev/shm` and `/etc/hosts` | They are binds of the runtime's own files, which a later live move reads by their paths. They need a copy. |
-| A tmpfs that has another mount, or the working directory, in it | Those would stay in the tmpfs that is replaced. |
-| A tmpfs under `/run` or `/dev` | Programs count on those to start empty. |
+| `aborted-cold-move-ends-a-container-that-starts-slowly` | A container that failed on its old files after more than 2 s stayed stopped, and its task was deleted. |
+| `aborted-cold-move-undoes-a-podman-stop` | `podman kill` within the 2 s was taken for such a failure, and the container was started again. |
+
+The second has a cure, but no length of trial cures the first. The wrong guess was that a container which cannot use its old files says so at once. Both scripts hold again without the commit.

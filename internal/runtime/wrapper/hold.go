@@ -17,7 +17,7 @@ import (
 
 // A cold move leaves a container stopped, with the only copy of its files, until the move has ended or the container
 // runs again. Podman neither prunes nor unmounts a container that has an exec session. So the move opens one, whose
-// process is outside the container and outlasts it. That process also keeps its tmpfs mounts: see tmpfs.go.
+// process is outside the container and outlasts it.
 
 // HoldCommand is what Podman must be told to execute in the container for that. No container has such a program.
 const HoldCommand = "/proc/perch-runc/hold"
@@ -36,22 +36,11 @@ func (c call) asksForHold() bool {
 }
 
 func (r *Record) startHold(pidFile string) error {
-	config, err := r.Config()
-	if err != nil {
-		return err
-	}
-	tops, err := cloneAll(r.Root(), keptPoints(config))
-	if err != nil {
-		return err
-	}
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{Name, holdVerb, r.ID}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true}, ExtraFiles: tops,
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err := cmd.Start(); err != nil {
-		return err
-	}
-	if err := noteHeld(r.ID, cmd.Process.Pid, tops); err != nil {
 		return err
 	}
 	return os.WriteFile(pidFile, []byte(strconv.Itoa(cmd.Process.Pid)), 0o600)

@@ -80,7 +80,6 @@ func (c call) run() (err error) {
 		return nil
 	case holdVerb:
 		awaitCold(transit.Ref{Engine: transit.Podman, ID: c.operand(0)}, transit.Leaving, transit.Restarting)
-		forgetHeld(c.operand(0))
 		return nil
 	}
 	asked := c.asked()
@@ -129,10 +128,6 @@ func (c call) act(r *Record) error {
 		return c.answerForStandIn(r)
 	case c.verb == "ps" && r.Engine == transit.Containerd && r.Stopping() && inCold(r.Ref, transit.Leaving):
 		return listHeld(r)
-	case c.verb == "start" && r.Engine == transit.Podman:
-		if err := r.returnTmpfs(); err != nil { // To leave the container stopped would save nothing.
-			fmt.Fprintf(os.Stderr, "%s: cannot give container %s back the files of its tmpfs mounts: %v\n", Name, r.ID, err)
-		}
 	}
 	return c.become(r)
 }

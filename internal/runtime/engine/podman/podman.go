@@ -95,7 +95,6 @@ type container struct {
 	State            struct {
 		Status    string
 		Pid       int
-		ExitCode  int
 		StartedAt time.Time
 	}
 	Config struct {
@@ -442,8 +441,5 @@ func (c container) stop(ctx context.Context, noted *transit.Container) error {
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 	due := slices.DeleteFunc(ids(n), func(id string) bool { return n.Container(id).Spared })
-	if err := e.do(ctx, append([]string{"start"}, due...)...); err != nil {
-		return err
-	}
-	return e.restartIfFailing(ctx, due)
+	return e.do(ctx, append([]string{"start"}, due...)...)
 }
