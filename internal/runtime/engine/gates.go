@@ -23,6 +23,8 @@ const (
 	frozenGateTimeout = time.Second
 	// holdLapse is far above the usual time from the end of a copy to its freeze, and below a health check's usual timeout.
 	holdLapse = 2 * time.Second
+	// gateLapse opens the gates of an agent that has died or hangs before the freeze. A working agent opens them sooner.
+	gateLapse = execTimeout + holdLapse + time.Second
 	// lostPoll is longer than nearly all freezes, which therefore ask the store nothing.
 	lostPoll = time.Second
 	// execTimeout is how long a freeze waits for a health check, or any other exec, to end.
@@ -85,6 +87,7 @@ type commandHold struct {
 
 	mu     sync.Mutex
 	taken  bool
+	closed time.Time // just before the gates were last closed
 	firm   bool      // The freeze has begun or the move has ended, so it no longer lapses.
 	copies io.Closer // keeps `podman cp` waiting, and may be nil
 }
@@ -93,21 +96,31 @@ type commandHold struct {
 func (h *commandHold) take(ctx context.Context) (err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.taken {
-		return nil
-	}
-	if err := closeGates(ctx, h.note); err != nil {
+	began := time.Now()
+	if err := eachRecord(h.note, func(r *wrapper.Record) error { return h.closeGate(ctx, r) }); err != nil {
 		return err
 	}
+	if h.taken && time.Since(h.closed) < gateLapse { // No gate has opened in between.
+		return nil
+	}
+	h.closed = began
 	if err := eachRecord(h.note, (*wrapper.Record).CheckNoRequest); err != nil {
 		return err
 	}
 	awaitExecs(ctx, h.note)
-	if h.note.Engine() == transit.Podman {
+	if h.note.Engine() == transit.Podman && !h.taken {
 		h.copies, err = podman.HoldCopies(ctx, h.note)
 	}
 	h.taken = err == nil
 	return err
+}
+
+// closeGate needs the lock.
+func (h *commandHold) closeGate(ctx context.Context, r *wrapper.Record) error {
+	if h.firm {
+		return r.CloseGate(ctx)
+	}
+	return r.CloseGateFor(ctx, gateLapse)
 }
 
 func (h *commandHold) lapse() {

@@ -49,8 +49,25 @@ func (c call) needsGate(r *Record) bool {
 }
 
 // CloseGate returns once no call is passing. The gate stays closed for as long as the container's note is of an open move.
-func (r *Record) CloseGate(ctx context.Context) error {
-	if err := os.WriteFile(r.path(gateClosedName), nil, 0o600); err != nil {
+func (r *Record) CloseGate(ctx context.Context) error { return r.closeGate(ctx, nil) }
+
+// CloseGateFor is CloseGate, but the gate opens by itself after a time, even if the agent has died.
+func (r *Record) CloseGateFor(ctx context.Context, lapse time.Duration) error {
+	return r.closeGate(ctx, strconv.AppendInt(nil, int64(monotonic()+lapse), 10))
+}
+
+// isGateClosed reads the gate's file, which is empty or has the time at which it lapses, by the machine's monotonic clock.
+func (r *Record) isGateClosed() bool {
+	text, err := os.ReadFile(r.path(gateClosedName))
+	if err != nil {
+		return r.has(gateClosedName)
+	}
+	until, err := strconv.ParseInt(string(text), 10, 64)
+	return err != nil || monotonic() < time.Duration(until)
+}
+
+func (r *Record) closeGate(ctx context.Context, until []byte) error {
+	if err := os.WriteFile(r.path(gateClosedName), until, 0o600); err != nil {
 		return err
 	}
 	for {
@@ -115,7 +132,7 @@ func (c call) passGate(r *Record) (*os.File, error) {
 
 // findsGateClosed fails if the container runs on another machine.
 func (c call) findsGateClosed(r *Record) (bool, error) {
-	if !r.has(gateClosedName) || !r.lives() { // runc answers for a copy that has ended, in the words that runtimes know.
+	if !r.isGateClosed() || !r.lives() { // runc answers for a copy that has ended, in the words that runtimes know.
 		return false, nil
 	}
 	n, err := transit.Machine.Of(r.Ref)

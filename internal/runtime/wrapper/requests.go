@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/moby/sys/signal"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/runtime/transit"
@@ -17,6 +20,32 @@ import (
 // an update changes a record that the target was given as the move began. Each leaves a mark, which aborts the move.
 
 const stopAskedName, updatedName = "stop-asked", "updated"
+
+// stoppersName is a directory with an entry for each process that has begun a stop. Unlike a mark, it outlasts ResetGate.
+const stoppersName = "stoppers"
+
+// errStoppingCold answers the action of a health check that a cold move's own stop has failed. That signal would cut the
+// stop short, and pass for the owner's wish that the container stay stopped.
+var errStoppingCold = errors.New("a cold move is stopping the container, so its failed health check has no effect")
+
+// isHealthCheck reports whether a process is `podman healthcheck run`, which also carries out --health-on-failure.
+func isHealthCheck(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	args, _ := process.CmdLine() // A process that has ended has none.
+	return namesHealthCheck(args)
+}
+
+func namesHealthCheck(args []string) bool {
+	at := slices.Index(args, "healthcheck")
+	if at < 0 || !slices.Contains(args[at:], "run") {
+		return false
+	}
+	// After an owner's verb, those two words are the names of containers.
+	return !slices.ContainsFunc(args[:at], func(arg string) bool { return slices.Contains([]string{"kill", "stop", "restart", "rm"}, arg) })
+}
 
 // stopSignalKey is the annotation in which Podman names the signal of its stop.
 const stopSignalKey = "org.opencontainers.image.stopSignal"
@@ -50,6 +79,7 @@ func (c call) markRequest(r *Record) error {
 		return nil
 	case c.asksForStop(r):
 		name = stopAskedName
+		r.noteStopper(os.Getppid()) // before the mark, which a move that begins now erases
 	case c.verb == "update":
 		name = updatedName
 	default:
@@ -63,6 +93,22 @@ func (c call) markRequest(r *Record) error {
 		return nil
 	}
 	return unmarked
+}
+
+func (r *Record) noteStopper(pid int) {
+	if started, err := startTime(pid); err == nil {
+		_ = os.MkdirAll(r.path(fmt.Sprintf("%s/%d/%d", stoppersName, pid, started)), 0o700) // A full /run must not prevent a stop.
+	}
+}
+
+// HasStopper reports whether a process that has begun to stop the container still runs, and so may yet send SIGKILL.
+func (r *Record) HasStopper() bool {
+	stoppers, _ := os.ReadDir(r.path(stoppersName)) // Most containers have had none.
+	return slices.ContainsFunc(stoppers, func(stopper os.DirEntry) bool {
+		pid, _ := strconv.Atoi(stopper.Name())
+		stat, err := statOf(pid)
+		return err == nil && stat.State != "Z" && r.has(fmt.Sprintf("%s/%d/%d", stoppersName, pid, stat.Starttime))
+	})
 }
 
 // IsToldToStop reports whether the container's runtime has begun a stop since ResetGate.

@@ -105,6 +105,8 @@ func (c call) run() (err error) {
 		return known.startHold(c.flags["pid-file"])
 	case !c.needsGate(known):
 		return c.act(known)
+	case c.verb == "kill" && known.Stopping() && isHealthCheck(os.Getppid()):
+		return errStoppingCold
 	}
 	passing, err := c.passGate(known)
 	if err != nil {

@@ -153,6 +153,9 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 		if err != nil {
 			return facts, err
 		}
+		if c.State.Status == "stopping" && record.HasStopper() { // Podman keeps that status for good if its stop is interrupted.
+			return facts, fmt.Errorf("container %s is being stopped", c.Name)
+		}
 		config, err := record.Config()
 		if err := cmp.Or(err, c.obstacle(n, others), c.checkMounts(n, config)); err != nil {
 			return facts, err
@@ -258,9 +261,6 @@ func (e Engine) others(ctx context.Context, n *transit.Note) (all []container, e
 
 // obstacle returns what ties a container to this machine.
 func (c container) obstacle(n *transit.Note, others []container) error {
-	if c.State.Status == "stopping" {
-		return fmt.Errorf("container %s is being stopped", c.Name)
-	}
 	if unit := c.Config.Labels["PODMAN_SYSTEMD_UNIT"]; unit != "" {
 		return fmt.Errorf("container %s belongs to the systemd unit %s, which would start it again here", c.Name, unit)
 	} else if c.Rootfs != "" && !c.IsInfra {
