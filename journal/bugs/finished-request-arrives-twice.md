@@ -19,7 +19,7 @@ in place of renumbering it. [The design](../segments-and-connections.md) has the
 `TestAGatewayKnowsTheSegmentsThatCouldOpenAConnectionAgain` check the new parts.
 
 **Cost.** A table entry for each connection that has a segment in flight. If an outage loses an outside client's first segment, that waits for the
-client's timer, which can take as long as the outage did.
+client's timer, which can take as long as the outage did. [A later fix](gateway-lets-a-second-segment-overtake.md) ended that for a sole gateway.
 
 **A gateway that was only paused** did the same, as a look for other cases showed: up to 351 of 500 requests came twice (`paused-gateway-makes-a-server-get-requests-twice`).
 It woke, and forwarded the segments in its socket, whose copies another gateway had carried. A gateway now ignores a connection's first segment that

@@ -23,6 +23,9 @@ type connection struct {
 	acked   uint32 // the far end has all before this
 	first   uint32 // the sequence number of the first segment that was kept
 	ended   bool   // it is no longer in slot.connections
+
+	heard    uint32 // an outside client's latest acknowledgement
+	hasHeard bool
 }
 
 var connectionPool = sync.Pool{New: func() any { return new(connection) }}
@@ -128,8 +131,11 @@ type Resender interface {
 	TakeOver(now time.Time, peer addr.ID, payload []byte, born time.Time) bool
 }
 
-// handBack reports whether the task's Resender has taken a packet over.
+// handBack reports whether the task's Resender has taken a packet over, or it is left to an outside client.
 func (p *peer) handBack(now time.Time, c *packet) bool {
+	if wire.WayOf(c.payload) == wire.Inward {
+		return c.connection != nil && p.givesUpOpening(c)
+	}
 	inbox, can := p.slot.inbox.(Resender)
 	return can && c.connection != nil && p.slot.state == running && inbox.TakeOver(now, p.id, c.payload, c.born)
 }

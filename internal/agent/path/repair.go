@@ -282,9 +282,13 @@ func (l *Lane) repair(now time.Time, r *registry) {
 			l.waits.Set(&r.timer, now.Add(wait))
 			return
 		}
-		c := r.remove(0)
+		next := r.leader(0)
+		if now.Sub(r.packets[next].sent) < wait { // it has just gone ahead
+			next = 0
+		}
+		c := r.remove(next)
 		afresh := l.outdated(now, p, c) || c.repairs > 0 && wire.WayOf(c.payload) == wire.Inward // see replace
-		if afresh && p.handBack(now, c) {                                                        // its Resender has a pace of its own
+		if c.obsolete() || afresh && p.handBack(now, c) {                                        // its Resender has a pace of its own
 			c.free()
 			continue
 		}
@@ -332,15 +336,15 @@ func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 	}
 }
 
-// probe sends the latest packet again. Its receipt will show which others were lost.
+// probe sends the latest packet again, or its leader. Its receipt will show which others were lost.
 func (l *Lane) probe(now time.Time, r *registry) {
-	p, last := r.peer, len(r.packets)-1
+	p, last := r.peer, r.leader(len(r.packets)-1)
 	clock, c, unsent := l.path.clock.read(now), r.packets[last], r.awaitsResender()
 	r.probes, r.probed, r.handedBack = r.probes+1, now, false
 	switch {
 	case l.outdated(now, p, c):
 		if p.slot.state == running {
-			l.probeAfresh(now, r, unsent)
+			l.probeAfresh(now, r, r.remove(last), unsent)
 		}
 	case now.Sub(c.sent) >= renumberAfter: // a stream sends its own
 	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
@@ -357,8 +361,8 @@ func (l *Lane) probe(now time.Time, r *registry) {
 
 // probeAfresh is probe for an outdated segment. It hands back that segment's connection, or all connections, and what
 // the Resender then sends is the probe.
-func (l *Lane) probeAfresh(now time.Time, r *registry, all bool) {
-	p, c := r.peer, r.remove(len(r.packets)-1)
+func (l *Lane) probeAfresh(now time.Time, r *registry, c *packet, all bool) {
+	p := r.peer
 	r.handedBack = p.handBack(now, c)
 	switch {
 	case r.handedBack:

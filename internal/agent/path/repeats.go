@@ -33,7 +33,7 @@ func (t *slot) absorbs(now time.Time, to addr.ID, payload []byte) bool {
 	}
 	l.counters.Absorbed++
 	if !host.holds(c.sent) && now.Sub(c.sent)-l.lag(now) >= overdueAfter && now.Sub(c.born) < retryFor {
-		l.probeForTransport(now, p, c)
+		l.probeForTransport(now, p, r.packets[r.leader(r.overtaken+i)])
 	}
 	return true
 }

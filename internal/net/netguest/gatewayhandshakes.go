@@ -4,10 +4,10 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/segment"
+	"perch.example/perch/internal/wire"
 )
 
 // An outside client takes the time since the SYN whose clock is echoed for its first round trip. After an outage that is the
@@ -76,15 +76,13 @@ func (h *handshakes) opens(packet []byte) bool {
 	return false
 }
 
-// TakeOver implements path.Resender. A gateway need not see a connection end, since the answers may leave by another. So it
-// leaves a segment that could open the connection a second time to its sender's timer.
-func (q *queue) TakeOver(_ time.Time, peer addr.ID, payload []byte, _ time.Time) bool {
-	return q.gateway.handshakes.opens(appendUnpacked(nil, q.port.ID(), peer, payload))
-}
-
 // Opens implements path.OpeningWatcher.
-func (q *queue) Opens(from addr.ID, payload []byte) bool {
-	return isPacket(payload) && q.gateway.handshakes.opens(appendUnpacked(nil, from, q.port.ID(), payload))
+func (q *queue) Opens(peer addr.ID, payload []byte) bool {
+	from, to := peer, q.port.ID()
+	if wire.WayOf(payload) == wire.Inward {
+		from, to = to, from
+	}
+	return isPacket(payload) && q.gateway.handshakes.opens(appendUnpacked(nil, from, to, payload))
 }
 
 // withoutEcho returns a sealed copy of a packet that accepts a repeated SYN, and nil for any other.

@@ -1,11 +1,14 @@
 package tcpstate
 
 import (
+	"net/netip"
+	"os/exec"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/segment"
 )
 
@@ -35,12 +38,37 @@ func TestResendsAreClockedByTheirAnswers(t *testing.T) {
 	}
 }
 
+func TestDeadPeersProbesLeaveRoomForALiveOnes(t *testing.T) {
+	const peers, ofEach = 3 * tendBatch, 2
+	w, settled := NewWatch(1), map[netip.Addr]time.Time{}
+	w.Attach(new(stack))
+	w.tending = new(time.Timer)
+	for peer := range addr.ID(peers) {
+		for local := range uint16(ofEach) {
+			f := flow{(2 + peer).Addr(), port + local, port}
+			w.TakeOver(f.from(1, segment.ACK, 0, 1).Build(1).Packet, time.Now(), time.Hour)
+			settled[f.peer] = time.Time{}
+		}
+	}
+	chosen, _, _ := w.chooseStalled(time.Now(), settled, tendBatch)
+	for f := range chosen {
+		delete(settled, f.peer)
+	}
+	if len(settled) > 0 || len(chosen) > peers+tendBatch {
+		t.Errorf("%d connections were chosen, and %d peers have no probe", len(chosen), len(settled))
+	}
+}
+
 // The path still has later packets for the peer, and the Watch had no copy of its own.
 func TestWhatThePathHandsBackIsResentOnlyForASocketThatAwaitsIt(t *testing.T) {
 	t.Parallel()
-	for _, ended := range []bool{false, true} {
+	for _, row := range []struct{ ended, translated bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		ended := row.ended
 		client, server := newTasks(t, 1)
 		client.stopTimers()
+		if row.translated {
+			client.translatePorts()
+		}
 		c, s := connection(client, server)
 		client.pathWaits.Store(true)
 		must(unix.Write(*c, noise[:100]))
@@ -68,7 +96,16 @@ func TestWhatThePathHandsBackIsResentOnlyForASocketThatAwaitsIt(t *testing.T) {
 			return len(client.watch.kept) == 0 || unread(s) == 100
 		})
 		if arrived := unread(s) > 0; arrived == ended {
-			t.Errorf("with its socket ended %v, it arrived %v", ended, arrived)
+			t.Errorf("with %+v, it arrived %v", row, arrived)
 		}
 	}
+}
+
+// translatePorts has the task's firewall give the connections that it opens another port.
+func (k *task) translatePorts() {
+	if _, err := exec.LookPath("nft"); err != nil {
+		k.t.Skip(err)
+	}
+	const rules = "add table ip6 t; add chain ip6 t c { type nat hook postrouting priority srcnat; }; add rule ip6 t c meta l4proto tcp masquerade to :1234"
+	must(0, k.Inside(exec.Command("nft", rules).Run))
 }

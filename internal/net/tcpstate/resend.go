@@ -69,12 +69,12 @@ func (w *Watch) tend() {
 	}
 	w.mu.Lock()
 	allowed := w.pace.allowance(began)
-	stalled, more := w.chooseStalled(began, settled, allowed)
+	stalled, probes, more := w.chooseStalled(began, settled, allowed)
 	w.mu.Unlock()
 	found, waiting := findAll(kernel, w.self, stalled), findAll(kernel, w.self, unprobed)
 
 	w.mu.Lock()
-	var packets [][]byte
+	var packets, unpaced [][]byte
 	for _, s := range found {
 		u := w.kept[s.flow]
 		if u != stalled[s.flow] {
@@ -90,14 +90,16 @@ func (w *Watch) tend() {
 		case !u.lost && (u.headerSeen.After(began) || u.leftToPath(settled[s.peer])):
 		case hasUrgent(u.segments...): // under another header, its pointer would mark the wrong byte
 			u.lost = false
+		case probes[s.peer] == s.flow:
+			unpaced = append(unpaced, u.resend(began)...)
 		case len(packets) >= allowed:
 			more = true
 		case u.lost || s.oversleeps(began.Sub(u.since)):
 			packets = append(packets, u.resend(began)...)
 		}
 	}
-	w.pace.spend(began, len(stalled), len(packets), more)
-	packets = append(packets, w.probe(began, waiting)...)
+	w.pace.spend(began, len(stalled)-len(probes), len(packets), more)
+	packets = slices.Concat(packets, unpaced, w.probe(began, waiting))
 	w.tending = nil
 	switch {
 	case w.hurried, more && began.Sub(w.pace.resent) < promptAnswer: // answers may soon pay for more
@@ -129,16 +131,20 @@ func (w *Watch) stalledPeers(now time.Time) []netip.Addr {
 	return slices.Collect(maps.Keys(peers))
 }
 
-// chooseStalled returns at most so many connections to look up, and whether others need a resend too.
-func (w *Watch) chooseStalled(now time.Time, settled map[netip.Addr]time.Time, most int) (chosen map[flow]*unacked, more bool) {
+// chooseStalled returns at most so many connections to look up, and whether others need a resend too. On top of those
+// comes each peer's probe, one lost connection. The path paces probes, and thousands of dead peers' would starve the living.
+func (w *Watch) chooseStalled(now time.Time, settled map[netip.Addr]time.Time, most int) (chosen map[flow]*unacked, probes map[netip.Addr]flow, more bool) {
 	if len(settled) == 0 {
-		return nil, false
+		return nil, nil, false
 	}
 	// The first of these needs a resend most. The last is looked up once all the same, for measure.
 	var lost, unanswered, leftToPath []flow
 	for f, u := range w.kept {
-		switch {
+		switch _, probed := probes[f.peer]; {
 		case !u.stalled(now):
+		case u.lost && !probed:
+			put(&probes, f.peer, f)
+			put(&chosen, f, u)
 		case u.lost:
 			lost = append(lost, f)
 		case !u.leftToPath(settled[f.peer]):
@@ -151,7 +157,7 @@ func (w *Watch) chooseStalled(now time.Time, settled map[netip.Addr]time.Time, m
 	for _, f := range all[:min(len(all), most)] {
 		put(&chosen, f, w.kept[f])
 	}
-	return chosen, len(lost)+len(unanswered) > most
+	return chosen, probes, len(lost)+len(unanswered) > most
 }
 
 // resend returns a connection's packets, and counts the try.

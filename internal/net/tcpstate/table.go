@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -14,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/ipv4"
+	"perch.example/perch/internal/net/netrules"
 )
 
 const (
@@ -109,9 +111,38 @@ func findAll[V any](k Kernel, self addr.ID, flows map[flow]V) (found []socket) {
 			}
 			found = append(found, s)
 		}
+		if err := t.findTranslated(k, found); err != nil { // so a missing socket may exist
+			found = slices.DeleteFunc(found, func(s socket) bool { return !s.exists() })
+		}
 		return nil
 	})
 	return found
+}
+
+// findTranslated looks again for the sockets that are missing, since the task's own NAT may have given them other ends.
+func (t *table) findTranslated(k Kernel, sockets []socket) error {
+	var missing []int
+	var ends [][2]netip.AddrPort
+	for i, s := range sockets {
+		if !s.exists() {
+			local, remote := s.ends(t.stack, t.self, false)
+			missing, ends = append(missing, i), append(ends, [2]netip.AddrPort{local, remote})
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	var inner map[[2]netip.AddrPort][2]netip.AddrPort
+	err := k.Inside(func() (err error) {
+		inner, err = netrules.Translated(ends)
+		return err
+	})
+	for n, i := range missing {
+		if own, translated := inner[ends[n]]; translated && err == nil {
+			sockets[i], err = t.findBetween(sockets[i].flow, own[0], own[1])
+		}
+	}
+	return err
 }
 
 func newRequest(kind, flags uint16, size int) []byte {
@@ -169,9 +200,13 @@ func (t *table) listAny(states uint32, extensions byte, wanted func(socket) bool
 
 // request returns one that is about a single socket.
 func (t *table) request(kind, flags uint16, f flow, cookie uint64) []byte {
+	local, remote := f.ends(t.stack, t.self, false)
+	return t.requestBetween(kind, flags, local, remote, cookie)
+}
+
+func (t *table) requestBetween(kind, flags uint16, local, remote netip.AddrPort, cookie uint64) []byte {
 	r := newRequest(kind, flags, findSize)
 	r[16], r[17], r[18] = unix.AF_INET6, unix.IPPROTO_TCP, withInfo
-	local, remote := f.ends(t.stack, t.self, false)
 	id := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(r[:24], local.Port()), remote.Port())
 	id = append(append(id, local.Addr().AsSlice()...), remote.Addr().AsSlice()...)
 	binary.NativeEndian.PutUint32(r[len(id):], uint32(t.device))
@@ -180,10 +215,15 @@ func (t *table) request(kind, flags uint16, f flow, cookie uint64) []byte {
 }
 
 // find returns the socket that would get a flow's packets, which may be a listener, or else one without a state.
-func (t *table) find(f flow) (found socket, err error) {
+func (t *table) find(f flow) (socket, error) {
+	local, remote := f.ends(t.stack, t.self, false)
+	return t.findBetween(f, local, remote)
+}
+
+func (t *table) findBetween(f flow, local, remote netip.AddrPort) (found socket, err error) {
 	const anyCookie = ^uint64(0)
 	found.info = &noInfo
-	err = t.exchange(t.request(unix.SOCK_DIAG_BY_FAMILY, 0, f, anyCookie), func(s socket) bool {
+	err = t.exchange(t.requestBetween(unix.SOCK_DIAG_BY_FAMILY, 0, local, remote, anyCookie), func(s socket) bool {
 		found = s
 		return false
 	})
