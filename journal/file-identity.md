@@ -98,6 +98,7 @@ The dynamic loader's list has a public start and can be verified against the map
 The search is no proof. It misses numbers that are:
 
 - of a file that is not open, or of a directory;
+- only in a `struct stat` in the heap of a process that [has Perl's interpreter](bugs/perls-last-stat-stops-a-move.md);
 - in an interpreter's objects, a collector's heap, a thread's arena or a file that is not mapped;
 - both under 256, as for the first files of a tmpfs, unless they are in a `struct stat` or a name;
 - beyond its budget, which is 64 MiB each of shared memory and of heaps, and 8 and 2 MiB for what begins during the copy. It takes the smallest areas first.

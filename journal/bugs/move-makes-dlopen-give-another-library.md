@@ -11,5 +11,5 @@ To keep a copy from taking an old pair was not built: a file that the task makes
 
 **Tests.** `TestTheLoaderLearnsItsLibrariesIDs`, and the script under both engines.
 
-**Cost.** Each dynamically linked process has its list of areas read once more at each host in the freeze. The pages of the list stop being shared with its parent.
-A process whose list a move by 0.7 has already left stale is not mended, since the offset can then not be found. Nor are libraries in other namespaces of `dlmopen`.
+**Cost.** Each dynamically linked process has its list of areas read once more at each host in the freeze. The pages of the list stop being shared with its parent, which [got a task killed](move-unshares-the-loaders-pages.md).
+A list that a move by 0.7 had left stale [was not mended at first](stale-list-of-libraries-is-never-mended.md). Libraries in other namespaces of `dlmopen` are not.

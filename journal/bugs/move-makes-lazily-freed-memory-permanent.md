@@ -15,7 +15,7 @@
 **Fix.** `precopy.Sizer` does that before each round and in the freeze, if such pages are more than a move may neglect: a 32nd of the task or 4 MiB, and less near its limit.
 To walk all pages costs too much for every freeze, so it first reads the cgroup's `memory.stat`, where such pages are on the lists of files' pages without being any file's. The first idea was the machine's counter `pglazyfree`, but that misses a page which is freed a second time.
 
-The kernel passes over a page that several processes map. If lazily freed pages that a fork has shared are over a sixteenth of a container's limit, the move aborts in its freeze.
+The kernel passes over a page that several processes map. If lazily freed pages that a fork has shared are over a sixteenth of a container's limit, the move [is refused](shared-freed-memory-aborts-every-move.md).
 
 **What it costs.** Each round and each freeze reads one `memory.stat`. A task that has such pages also pays a walk of its page tables, and after an abort it faults them in again.
 

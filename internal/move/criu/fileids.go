@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/move/part/fileids"
+	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/mover"
 )
 
@@ -95,17 +96,16 @@ func readLoaders(tree Tree) (all loaders, _ error) {
 	return all, err
 }
 
-// translate takes the caller's id for each process of the restored tree.
-func (all loaders) translate(ids map[int]int) error {
-	var jobs errgroup.Group
-	jobs.SetLimit(runtime.GOMAXPROCS(0))
-	for process, loader := range all {
-		jobs.Go(func() error {
-			if err := loader.Translate(ids[process]); err != nil {
-				return fmt.Errorf("tell the loader in process %d of its libraries' copies: %w", process, err)
-			}
-			return nil
-		})
+// translate takes the processes of the restored tree, with parents first.
+func (all loaders) translate(restored []precopy.Process, room precopy.Room) error {
+	var lists []fileids.List
+	for _, p := range restored {
+		if loader, has := all[p.OwnID]; has {
+			lists = append(lists, fileids.List{PID: p.PID, Loader: loader})
+		}
 	}
-	return jobs.Wait()
+	if err := fileids.Translate(lists, fileids.Room(room)); err != nil {
+		return fmt.Errorf("tell the loader of its libraries' copies: %w", err)
+	}
+	return nil
 }

@@ -21,17 +21,22 @@ func sendFootprint(f precopy.Footprint, tree Tree, out *sender) error {
 	return out.stream(imagePrefix(tree)+footprintName, func(to io.Writer) error { return json.NewEncoder(to).Encode(f) })
 }
 
-// compareFootprint fails if restored processes take more memory than the source's.
-func compareFootprint(images Images, restored []precopy.Process) error {
+// finishMemory fails if restored processes take more memory than the source's, so it follows all else that writes there. It then
+// tells their loaders of the libraries' copies, within the room that is left.
+func finishMemory(images Images, restored []precopy.Process, lists loaders) error {
 	var source precopy.Footprint
 	err := images.readJSON(footprintName, &source)
-	if gone(err) { // A source of 0.7 sends none for a standby.
+	if gone(err) { // A source of 0.7 sends none for a standby, and no lists.
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	return source.Compare(restored)
+	room, err := source.Compare(restored)
+	if err != nil {
+		return err
+	}
+	return lists.translate(restored, room)
 }
 
 // listTrees returns the workload's trees at the source, each marked with what its target may lack.
@@ -52,13 +57,16 @@ func memoryOptions(tree Tree) precopy.Options {
 	return o
 }
 
-// checkStaysShared fails if the pages that a tree's processes share could not stay shared.
+// checkStaysShared fails if the pages that a tree's processes share could not stay shared, or could not stay lazily freed.
 func checkStaysShared(tree Tree) error {
 	processes, err := parentsFirst(tree)
 	if err != nil {
 		return err
 	}
 	o := memoryOptions(tree)
+	if err := precopy.CheckLazilyFreed(processes, o.Limit); err != nil {
+		return err
+	}
 	if len(processes) > 1 {
 		if err := eachHidden(tree, func(_, first hidden.Thread, _ status) error {
 			if first.OrphanSignal != 0 { // See canInherit.

@@ -218,9 +218,6 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	if err := o.Databases.translate(ids); err != nil {
 		return err
 	}
-	if err := o.Loaders.translate(ids); err != nil {
-		return err
-	}
 	if err := remakeKeyrings(tree, o.Keyrings); err != nil {
 		return fmt.Errorf("restore a login's keyring: %w", err)
 	}

@@ -540,7 +540,14 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 	if err != nil {
 		return err
 	}
-	return p.inNetwork(t, func() error { return found.complete(*tree, lacking) })
+	if err := p.inNetwork(t, func() error { return found.complete(*tree, lacking) }); err != nil {
+		return err
+	}
+	processes, err := parentsFirst(*tree)
+	if err != nil {
+		return err
+	}
+	return finishMemory(images, processes, found.Loaders)
 }
 
 // Resume implements mover.Mover.

@@ -35,6 +35,7 @@ var (
 	processCost    = cost{kernel: 16 << 10, source: 1 << 20, target: 768 << 10}
 	mappingCost    = cost{kernel: 256, source: 3 << 10, target: 1536}
 	descriptorCost = cost{kernel: 3 << 10, source: 12 << 10, target: 6 << 10}
+	inheritedCost  = cost{kernel: 16, source: 4 << 10, target: 2 << 10} // a descriptor whose open file another process has too
 	fileCost       = cost{source: 8 << 10, target: 4 << 10}
 )
 
@@ -109,7 +110,18 @@ func (m measure) addPrivate(tree Tree) error {
 // costs of all descriptors and mappings.
 func (m measure) addUnnamed(tree Tree) error {
 	const mark = " (deleted)"
+	type place struct {
+		name   string
+		number int
+	}
+	last := map[place]descriptor{} // A fork keeps the number.
 	if err := eachDescriptor(tree, func(d descriptor) error {
+		at := place{d.name, d.number}
+		if other, has := last[at]; has && d.isTwin(other) {
+			inheritedCost.addTo(m.Report, 1)
+			return nil
+		}
+		last[at] = d
 		descriptorCost.addTo(m.Report, 1)
 		if !strings.HasSuffix(d.name, mark) {
 			return nil

@@ -50,6 +50,19 @@ func TestATasksSizeHasWhatNoProcessHasTouched(t *testing.T) {
 	}
 }
 
+func TestAnInheritedDescriptorCostsLessThanAnOpenFile(t *testing.T) {
+	extra := func(opens string) uint64 {
+		var r mover.Report
+		must(new(Pipeline).addSize(&r, listed([]Tree{python(t, opens+`
+import subprocess; p = [subprocess.Popen(['cat'], stdout=1, pass_fds=f) for _ in range(10)]`)})))
+		return r.SourceExtra.Memory
+	}
+	const descriptors = 11 * 200
+	if each := (extra("f = [os.open(str(n), os.O_CREAT) for n in range(200)]") - extra("f = []")) / descriptors; each < 3<<10 || each > 6<<10 {
+		t.Errorf("the source reserves %d bytes for each", each)
+	}
+}
+
 // Each figure is what a move was measured to take, in KiB for each.
 func TestRoomIsReservedForWhatATaskHasMany(t *testing.T) {
 	const count = 200

@@ -82,7 +82,7 @@ func spanOf(e *vma.VmaEntry) precopy.Span { return precopy.Span{Start: e.GetStar
 
 func (h *heir) save(images Images) error { return writeImage(images.areas(h.id), h.magic, &h.image) }
 
-// withMemory runs a restore whose processes get the pages of a stage. It fails if they then take more memory than they did.
+// withMemory runs a restore whose processes get the pages of a stage.
 func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Images, restore func(context.Context, Images) error) error {
 	if err := helpOldSource(images); err != nil {
 		return err
@@ -108,10 +108,7 @@ func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Im
 	if err != nil {
 		return err
 	}
-	if err := completeMemory(stage, processes, heirs, calls); err != nil {
-		return err
-	}
-	return compareFootprint(images, processes)
+	return completeMemory(stage, processes, heirs, calls)
 }
 
 // completeMemory has restored processes make their calls, and gives them the written pages of their files.

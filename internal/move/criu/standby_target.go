@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -149,7 +150,7 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 	}
 	for i, a := range p.arrivals {
 		p.trees[i].Root = a.pid
-		if err := compareFootprint(p.images(p.trees[i]), a.processes); err != nil {
+		if err := finishMemory(p.images(p.trees[i]), a.processes, a.loaders); err != nil {
 			return mover.Fallback(err)
 		}
 	}
@@ -216,9 +217,6 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 	if err := a.databases.translate(a.standby.PIDs()); err != nil {
 		return err
 	}
-	if err := a.loaders.translate(a.standby.PIDs()); err != nil {
-		return err
-	}
 	stamp.Detail("target: translated")
 	if err := a.workload.hold(); err != nil {
 		return err
@@ -228,6 +226,8 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 	for id, pid := range finished.PIDs() {
 		a.processes = append(a.processes, precopy.Process{PID: pid, OwnID: id})
 	}
+	// That puts parents first, unless the ids have wrapped. The order only decides who gets spare room.
+	slices.SortFunc(a.processes, func(a, b precopy.Process) int { return cmp.Compare(a.OwnID, b.OwnID) })
 	a.standby, a.subscribes = nil, finished.Subscribes()
 	return finished.Release()
 }

@@ -2,8 +2,9 @@
 // that knows a file by them would take the copy for another: Firebird would give it a second table of locks, and Samba would
 // forget who has it open.
 //
-//	search.go   the evidence for which a live move is refused
-//	loader.go   the dynamic loader's list of libraries, whose numbers a move changes instead
+//	search.go      the evidence for which a live move is refused
+//	loader.go      the dynamic loader's list of libraries
+//	translate.go   how a move changes that list's numbers instead
 //
 // Package sqlite changes SQLite's. Only x86-64 is known. See journal/file-identity.md.
 package fileids

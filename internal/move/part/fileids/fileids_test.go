@@ -1,8 +1,6 @@
 package fileids
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,12 +17,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func compile(t *testing.T, flags ...string) (path string) {
+func compile(t *testing.T, flags ...string) (path string) { return compileWith(t, "gcc", flags...) }
+
+func compileWith(t *testing.T, compiler string, flags ...string) (path string) {
 	if os.Geteuid() != 0 {
 		t.Skip("a look at another process's mapped files needs root")
 	}
 	path = filepath.Join(t.TempDir(), "built")
-	if out, err := exec.Command("gcc", append(flags, "-o", path, "testdata/keeper.c")...).CombinedOutput(); err != nil {
+	if out, err := exec.Command(compiler, append(flags, "-o", path, "testdata/keeper.c")...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return path
@@ -95,33 +95,92 @@ func TestASearchBreaksNoLease(t *testing.T) {
 	}
 }
 
-func TestTheLoaderLearnsItsLibrariesIDs(t *testing.T) {
-	library, stranger := compile(t, "-shared", "-fPIC"), compile(t, "-shared", "-fPIC")
-	must(0, os.Link(library, library+"-again"))
-	k := startKeeper(t, compile(t), "library", library)
-	loader := must(FindLoader(k.pid))
+func TestPerlsLastStatIsNoEvidence(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil || os.Geteuid() != 0 {
+		t.Skip("it needs root and perl")
+	}
+	k := startKeeper(t, perl, `-e$| = 1; open F, $ARGV[0]; my $size = -s F; print fileno F, "\n"; <STDIN>`, distinctFile(t))
+	search := Search{
+		PIDs: []int{k.pid}, Files: []File{{PID: k.pid, FD: k.fd}},
+		Budget: Budget{Heaps: 64 << 20}, IsTranslated: func(File) bool { return false },
+	}
+	if found := must(search.Run()); found != nil {
+		t.Errorf("the search finds %+v", found)
+	}
+}
 
-	// After a move, the ID that the loader has for the library may be another file's.
-	own, _, err := identify(library)
-	others, _, unknown := identify(stranger)
-	must(0, errors.Join(err, unknown))
-	p := must(openProcess(k.pid, os.O_RDWR))
+// spoil makes a list stale, as a move does.
+func spoil(l List, stale func(own ID) ID) {
+	p := must(openProcess(l.PID, os.O_RDWR))
 	defer p.close()
-	must(0, p.eachLibrary(loader.First, entrySize, func(at uint64, entry []byte, _ area) (bool, error) {
-		if !bytes.HasPrefix(entry[loader.Offset:], own.bytes()) {
+	must(0, p.eachLibrary(l.First, int(l.Offset)+idSize, func(at uint64, entry []byte, _ area) (bool, error) {
+		own := words(entry[l.Offset:])
+		if own[1] == 0 {
 			return false, nil
 		}
-		_, err := p.memory.WriteAt(others.bytes(), int64(at+loader.Offset))
-		return true, err
+		_, err := p.memory.WriteAt(stale(ID{own[0], own[1]}).bytes(), int64(at+l.Offset))
+		return false, err
 	}))
+}
 
-	must(0, loader.Translate(k.pid))
-	for path, want := range map[string]string{library + "-again": "same", stranger: "other"} {
-		var got string
-		must(fmt.Fprintln(k.questions, path))
-		if must(fmt.Fscan(k.answers, &got)); got != want {
-			t.Errorf("dlopen of %s gives the %s library", path, got)
-		}
+func TestTheLoaderLearnsItsLibrariesIDs(t *testing.T) {
+	for _, compiler := range []string{"gcc", "musl-gcc"} {
+		t.Run(compiler, func(t *testing.T) {
+			if _, err := exec.LookPath(compiler); err != nil {
+				t.Skip(err)
+			}
+			library, stranger := compileWith(t, compiler, "-shared", "-fPIC"), compileWith(t, compiler, "-shared", "-fPIC")
+			must(0, os.Link(library, library+"-again"))
+			k := startKeeper(t, compileWith(t, compiler), "library", library)
+			list := List{k.pid, must(FindLoader(k.pid))}
+
+			// After a move, the ID that the loader has for a library may be another file's.
+			others, _, err := identify(stranger)
+			must(0, err)
+			spoil(list, func(ID) ID { return others })
+			if found := must(FindLoader(k.pid)); found != list.Loader {
+				t.Errorf("a list in which no ID is right is taken for %+v, want %+v", found, list.Loader)
+			}
+
+			must(0, Translate([]List{list}, Room{}))
+			for path, want := range map[string]string{library + "-again": "same", stranger: "other"} {
+				var got string
+				must(fmt.Fprintln(k.questions, path))
+				if must(fmt.Fscan(k.answers, &got)); got != want {
+					t.Errorf("dlopen of %s gives the %s library", path, got)
+				}
+			}
+		})
+	}
+}
+
+func TestSharedListsAreCopiedOnlyWithinTheRoom(t *testing.T) {
+	program, library := compile(t), compile(t, "-shared", "-fPIC")
+	const plenty = 1 << 20
+	otherDevice, otherInode := func(id ID) ID { return ID{1<<40 | id.Dev, id.Ino} }, func(id ID) ID { return ID{id.Dev, id.Ino + 1} }
+	for name, c := range map[string]struct {
+		stale          func(ID) ID
+		room           Room
+		written, fails bool
+	}{
+		"harmless, with room":      {otherDevice, Room{plenty, plenty}, true, false},
+		"harmless, without room":   {otherDevice, Room{plenty, 0}, false, false},
+		"misleading, with room":    {otherInode, Room{plenty, 0}, true, false},
+		"misleading, without room": {otherInode, Room{}, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := startKeeper(t, program, "library", library)
+			list := List{k.pid, must(FindLoader(k.pid))}
+			spoil(list, c.stale)
+			must(fmt.Fprintln(k.questions, "fork"))
+			must(fmt.Fscan(k.answers, &list.PID))
+
+			err := Translate([]List{list}, c.room)
+			if written := must(list.plan()).growth() == 0; written != c.written || (err != nil) != c.fails {
+				t.Errorf("the shared pages are written: %t; the error is %v", written, err)
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 )
 
 // The loaders of glibc and musl know each library by its ID, and dlopen returns a loaded one that has the new file's. A copy may
@@ -123,7 +124,36 @@ func (id ID) bytes() []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, id.Dev), id.Ino)
 }
 
-// FindLoader returns the zero value for a process without a list, or whose list has the ID of none of its libraries.
+// offsetInGlibc finds the ID of an entry by the fields before it, which have been the same since glibc 2.3: l_scope_mem[4],
+// l_scope_max, l_scope and l_local_scope[2]. Two of them point into the entry itself. It returns zero for any other entry.
+func offsetInGlibc(at uint64, entry []byte) uint64 {
+	const scopes = 4
+	w := words(entry)
+	for i := scopes; i+4 < len(w); i++ {
+		here := at + 8*uint64(i)
+		if w[i] == scopes && w[i+1] == here-8*scopes && w[i+2] > at && w[i+2] < here && w[i+3] == 0 {
+			return 8 * uint64(i+4)
+		}
+	}
+	return 0
+}
+
+// offsetInMusl does that by the fields map and map_len, which span the library from its base. An entry has its ID after them.
+func offsetInMusl(entry []byte, areas []area) uint64 {
+	const public, mostWords = 5, 32
+	w := words(entry)
+	base, dynamic := w[0], w[2]
+	for i := public; i+3 < min(len(w), mostWords); i++ {
+		end := base + w[i+1]
+		if w[i] == base && base != 0 && w[i+1]%pageSize == 0 && end > dynamic && w[i+2] != 0 && w[i+3] != 0 &&
+			slices.ContainsFunc(areas, func(a area) bool { return a.start < end && end <= a.end }) {
+			return 8 * uint64(i+2)
+		}
+	}
+	return 0
+}
+
+// FindLoader returns the zero value for a process without a list, or with one in which it cannot find the IDs.
 func FindLoader(pid int) (found Loader, _ error) {
 	p, err := openProcess(pid, os.O_RDONLY)
 	if err != nil {
@@ -134,36 +164,22 @@ func FindLoader(pid int) (found Loader, _ error) {
 	if err != nil || first == 0 {
 		return found, err
 	}
-	err = p.eachLibrary(first, entrySize, func(_ uint64, entry []byte, file area) (bool, error) {
+	var byFields uint64 // for a list in which no ID is right, as after a move by 0.7
+	err = p.eachLibrary(first, entrySize, func(at uint64, entry []byte, file area) (bool, error) {
 		id, _, err := identify(file.link())
 		if offset := bytes.Index(entry, id.bytes()); err == nil && offset > 0 && offset%8 == 0 {
 			found = Loader{first, uint64(offset)}
 		}
+		byFields = cmp.Or(byFields, offsetInGlibc(at, entry))
+		if byFields == 0 && slices.ContainsFunc(p.areas, area.isMusl) {
+			byFields = offsetInMusl(entry, p.areas)
+		}
 		return found.First != 0, err
 	})
+	if found.First == 0 && byFields != 0 {
+		found = Loader{first, byFields}
+	}
 	return found, err
 }
 
-// Translate gives the list of a restored process, which has yet to run, the IDs that its libraries have now.
-func (l Loader) Translate(pid int) error {
-	if l.Offset > entrySize {
-		return fmt.Errorf("the source says that a loader keeps its IDs at offset %d", l.Offset)
-	}
-	p, err := openProcess(pid, os.O_RDWR)
-	if err != nil {
-		return err
-	}
-	defer p.close()
-	size := int(l.Offset) + idSize
-	return p.eachLibrary(l.First, size, func(at uint64, entry []byte, file area) (bool, error) {
-		// The loader has noted no ID for the program, or for itself.
-		if len(entry) < size || bytes.Equal(entry[l.Offset:], ID{}.bytes()) {
-			return false, nil
-		}
-		id, _, err := identify(file.link())
-		if err == nil && !bytes.Equal(entry[l.Offset:], id.bytes()) {
-			_, err = p.memory.WriteAt(id.bytes(), int64(at+l.Offset))
-		}
-		return false, err
-	})
-}
+func (a area) isMusl() bool { return a.hasFile() && strings.Contains(a.name, "musl") }

@@ -20,7 +20,8 @@ import (
 // Most copies of a file's ID are left over from a stat, and mean nothing. These are the three places where one is evidence:
 //
 //   - The name or the contents of memory that processes share, and can write. They meet there to tell each other of the file.
-//   - A whole struct stat in a process's heap, of a file that it has open. A process keeps that to compare.
+//   - A whole struct stat in a process's heap, of a file that it has open. A process keeps that to compare, unless it
+//     is an interpreter that keeps its last answer for its script.
 //   - The ID of such a file in the heap, beside the number of its descriptor.
 //
 // Stacks and the heaps of garbage collectors are full of leftovers, so of private memory only the heap of brk is searched.
@@ -55,6 +56,8 @@ type Search struct {
 	byID    map[ID][]File
 	devices []uint64
 	buffer  []byte
+	// cachesStat has the processes in whose heaps a struct stat means nothing.
+	cachesStat map[int]bool
 }
 
 // Run returns the first evidence that it finds, or nil.
@@ -114,11 +117,13 @@ func (s *Search) listAreas() (shared, heaps []area, _ error) {
 		offset, size uint64
 	}
 	seen := map[part]bool{}
+	s.cachesStat = map[int]bool{}
 	for _, pid := range s.PIDs {
 		areas, err := areasOf(pid)
 		if err != nil && !hasVanished(err) {
 			return nil, nil, err
 		}
+		s.cachesStat[pid] = slices.ContainsFunc(areas, area.isPerl)
 		for _, a := range areas {
 			if a.name == "[heap]" && a.writable && hasFile[pid] {
 				heaps = append(heaps, a)
@@ -130,6 +135,11 @@ func (s *Search) listAreas() (shared, heaps []area, _ error) {
 	}
 	return shared, heaps, nil
 }
+
+var perlName = regexp.MustCompile(`/(lib)?perl[0-9.]*(-[\w-]+)?(\.so[0-9.]*)?( \(deleted\))?$`)
+
+// isPerl reports whether the area is of Perl's interpreter, which keeps its last struct stat in the heap, as the handle `_`.
+func (a area) isPerl() bool { return strings.Contains(a.name, "perl") && perlName.MatchString(a.name) }
 
 // within returns the smallest areas that fit a budget.
 func within(all []area, budget uint64) []area {
@@ -276,7 +286,7 @@ func (s *Search) searchHeap(a area) (*Evidence, error) {
 	for _, run := range runs {
 		found, err := s.searchRange(memory, run[0], run[1], func(b []byte, at int, files []File) *Evidence {
 			for _, f := range files {
-				if f.PID == a.pid && f.isKeptAt(b, at) && !s.IsTranslated(f) {
+				if f.PID == a.pid && f.isKeptAt(b, at, s.cachesStat[a.pid]) && !s.IsTranslated(f) {
 					return &Evidence{f, "its heap"}
 				}
 			}
@@ -290,11 +300,11 @@ func (s *Search) searchHeap(a area) (*Evidence, error) {
 }
 
 // isKeptAt reports whether the file's ID, at some place, begins a struct stat or lies beside the descriptor's number.
-func (f File) isKeptAt(b []byte, at int) bool {
+func (f File) isKeptAt(b []byte, at int, cachesStat bool) bool {
 	has := func(offset int, value uint32) bool {
 		return at+offset >= 0 && at+offset+4 <= len(b) && binary.LittleEndian.Uint32(b[at+offset:]) == value
 	}
-	if has(0, uint32(f.id.Dev)) && has(modeOffset, f.mode) {
+	if !cachesStat && has(0, uint32(f.id.Dev)) && has(modeOffset, f.mode) {
 		return true
 	}
 	const streams = 3 // whose numbers are everywhere

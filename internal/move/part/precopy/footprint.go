@@ -41,7 +41,12 @@ type Footprint struct {
 	Saved uint64
 	// Allowance is how much larger the copy may be.
 	Allowance uint64
+	// Error is the part of that which is only for errors of measurement.
+	Error uint64
 }
+
+// Room is the bytes by which a copy may still grow: Most for what it must have, and Spare for what it can do without.
+type Room struct{ Most, Spare uint64 }
 
 // SharesMuch reports, after Freeze, whether the processes may share enough pages for that to be worth keeping.
 func (s *Source) SharesMuch() bool { return s.forks.saveMuch(s.frozenSizes) }
@@ -55,14 +60,16 @@ func measuringError(processes int) uint64 {
 }
 
 // Compare fails if a restored tree, which has yet to run, takes more memory than its source.
-func (f Footprint) Compare(restored []Process) error {
+func (f Footprint) Compare(restored []Process) (Room, error) {
 	all := measure(restored)
 	size, _ := resident(all)
 	if f.Saved > 0 {
 		size -= min(size, savedBySharing(all))
 	}
-	if had := f.Resident - f.Saved; size > had+f.Allowance {
-		return fmt.Errorf("the restored copy takes %d MiB of memory where the task has %d MiB, and could be killed at its limit", size/mebibyte, had/mebibyte)
+	had := f.Resident - f.Saved
+	if size > had+f.Allowance {
+		return Room{}, fmt.Errorf("the restored copy takes %d MiB of memory where the task has %d MiB, and could be killed at its limit", size/mebibyte, had/mebibyte)
 	}
-	return nil
+	most := min(had+f.Allowance-size, f.Allowance-f.Error)
+	return Room{Most: most, Spare: most / 2}, nil
 }

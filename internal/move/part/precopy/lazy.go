@@ -28,6 +28,15 @@ func lazilyFreed(all []sized) (each []sized) {
 	return each
 }
 
+// sharedLazilyFreed returns the bytes of a process's that no reclaim would take. They are clean, unlike its other anonymous pages.
+func sharedLazilyFreed(pid int) (total uint64) {
+	text, _ := os.ReadFile(procPath(pid, "smaps")) // A process that has ended has none.
+	for area := range bytes.SplitSeq(text, []byte("\nVmFlags:")) {
+		total += min(sizeIn(area, "LazyFree"), sizeIn(area, "Shared_Clean"))
+	}
+	return total
+}
+
 // reclaimLazilyFreed has the kernel take a process's. That leaves the pages which it shares since a fork. It has no error, since
 // its caller measures what is left.
 func reclaimLazilyFreed(pid int) {

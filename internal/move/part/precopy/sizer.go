@@ -39,7 +39,25 @@ func (s *Sizer) BeforeRound(list func() ([]Process, error)) error {
 func (s *Sizer) BeforeLastRound(processes []Process) error {
 	var left uint64
 	s.frozenSizes, left = s.measureWithoutLazy(processes)
-	if limit := s.forks.limit; limit > 0 && left > limit/allowedShare {
+	return checkLazyFits(left, s.forks.limit)
+}
+
+// CheckLazilyFreed forecasts that failure for a running tree, and changes nothing.
+func CheckLazilyFreed(processes []Process, limit uint64) error {
+	if limit == 0 || len(processes) < 2 || checkLazyFits(headroom.LazyFreeBound(processes[0].PID)(), limit) == nil {
+		return nil
+	}
+	var most uint64
+	for _, p := range lazilyFreed(measure(processes)) {
+		if checkLazyFits(p.bytes, limit) != nil {
+			most = max(most, sharedLazilyFreed(p.PID))
+		}
+	}
+	return checkLazyFits(most, limit)
+}
+
+func checkLazyFits(left, limit uint64) error {
+	if limit > 0 && left > limit/allowedShare {
 		const text = "its processes share %d MiB that were freed with MADV_FREE before a fork, which the copy would keep for good, and could be killed for at its limit"
 		return fmt.Errorf(text, left/mebibyte)
 	}
@@ -83,7 +101,8 @@ func (s *Sizer) Footprint() Footprint {
 	if s.forks.mostSaved(s.frozenSizes) > s.allowance(s.frozenSizes) {
 		f.Saved = min(savedBySharing(s.frozenSizes), f.Resident)
 	}
-	f.Allowance = allowance(f.Resident-f.Saved, s.forks.limit) + measuringError(len(s.frozenSizes))
+	f.Error = measuringError(len(s.frozenSizes))
+	f.Allowance = allowance(f.Resident-f.Saved, s.forks.limit) + f.Error
 	return f
 }
 

@@ -26,6 +26,7 @@ int main(int count, char **words) {
 	if (fstat(fd, &status)) abort();
 	if (IS("leased") && (fcntl(fd, F_SETLEASE, F_WRLCK) || mmap(0, 4096, PROT_WRITE, MAP_SHARED, fd, 0) == MAP_FAILED)) abort();
 	void *library = IS("library") ? dlopen(words[2], RTLD_NOW) : 0;
+	if (library && !malloc(8192)) abort(); // so that no buffer is in the page of its entry
 
 	if (IS("bytes in a name")) {
 		for (int i = 0; i < 16; i++) sprintf(name + strlen(name), "%02x", ((unsigned char *)&status)[i]);
@@ -40,5 +41,12 @@ int main(int count, char **words) {
 
 	printf("%d\n", fd);
 	fflush(stdout);
-	for (char line[4096]; scanf("%4095s", line) == 1; fflush(stdout)) puts(dlopen(line, RTLD_NOW) == library ? "same" : "other");
+	for (char line[4096]; scanf("%4095s", line) == 1; fflush(stdout)) {
+		if (strcmp(line, "fork")) puts(dlopen(line, RTLD_NOW) == library ? "same" : "other");
+		else if (!fork()) { // Both then wait for the end of their input.
+			printf("%d\n", getpid());
+			fflush(stdout);
+			_exit(read(0, line, 1));
+		} else _exit(read(0, line, 1));
+	}
 }
