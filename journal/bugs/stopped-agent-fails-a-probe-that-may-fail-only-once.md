@@ -25,4 +25,4 @@
 
 **Cost.** Such a pod's spec differs from its template. If it really hangs, it restarts up to two probes later, and one or two real failures no longer restart it.
 
-**Still open.** The probe still fails, so a readiness probe can too. The threshold stays low in a static pod, and in a pod that was made before 0.8 or while no controller answered.
+**Still open.** The probe still fails, so a readiness probe can too. The threshold stays low in a static pod, and in a pod that was made before 0.8 or while no controller answered (`stopped-agent-restarts-a-pod-that-kept-its-threshold`).
