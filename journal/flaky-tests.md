@@ -339,3 +339,29 @@ In the last row the moves themselves take over 5 s, and going cold is right. The
 
 `TestCRIUDrainsATenantsIPv4ServerWhileAnotherIsKeptOut` once panicked because its task's namespace had gone. It then failed 20 times of 20 with that `TMPDIR`, and passed 10 of 10 with `/tmp`.
 The test's name is long, and the directory made a socket's path longer than 108 bytes, so `perch run` had exited. The test now prints what that said.
+
+## Why the benchmark's test starved
+
+`TestRealSocketsAreCarried` failed in CI again, with 1% stolen: freezes of small tasks took 0.7 s at the median, and 2,102 messages waited over 2 s. Its nodes run at nice -20, and 24 busy loops had never broken it, so load had seemed too easy an answer.
+
+The kernel has `sched_autogroup_enabled`. It shares a core equally among sessions and cgroups, and heeds `nice` only within one. The whole benchmark is one session, and so weighs as much as any one container, shim or mover of a neighbouring job.
+
+| On the same four cores | Failures |
+|---|---|
+| 24 busy loops in one session | 0 of 2 |
+| 8 busy loops, each in a session of its own | **2 of 2,** with CI's picture |
+| 24 such loops | 0 of 2, in twice the usual time. Why those passed was not found. |
+| `batch-kills-every-replica`, which had been a neighbour and was my first guess | 0 of 4 |
+
+In the failed run three scripts shared its cores, two of them with containers, and so did other work. So CI had not given the test the share that it planned. The five tests of the benchmark that judge the 2 s now have four cores to themselves.
+Their limits, timing, workloads and seeds are unchanged.
+
+## Other failures while 0.8 was made
+
+| Test | Cause |
+|---|---|
+| `move-cuts-bytes-out-of-haproxys-spliced-streams` | The product's: filling a pipe beyond its size needed large pages, which a busy machine lacked. The pipe is now enlarged instead. |
+| `TestCommandsDuringTheCopy`, under CRIU | The new test waited for a step that only a standby has. |
+| `move-resets-a-busy-servers-new-connections` | The script asked for its client's host after that had ended. It asks earlier. |
+| `podman-log-rotation-aborts-a-move`, 1 of 23 | Probably `podman logs --tail 1`, which misread a rotating log in 27 of 954 calls with no move. Not proved. CI does not play it. |
+| `holds-stopped-clusters-open-whole`, once at a load of 170 | Probably its client, which ends after 30 s and so leaves the last list. Not proved. CI does not play it. |

@@ -35,6 +35,11 @@ type suite struct {
 // testByTest lists the packages that are too slow for one job, so that each of their tests is a job.
 var testByTest = []string{"tests/namespaces", "tests/containers", "tests/e2e", "tests/memory", "harness/bench"}
 
+// judgesDeadlines lists the benchmark's tests that hold real processes to the promise of 2 s, and so get cores of their own,
+// as the audits do. Linux shares a core among sessions and cgroups before it heeds a priority, so a neighbour that has
+// many of those would starve them. See journal/flaky-tests.md.
+var judgesDeadlines = []string{"TestDemo", "TestEveryEventLeavesItsMark", "TestRealSocketsAreCarried", "TestSmoke", "TestWorkersPlayOneScenario"}
+
 // onMachinesRun is the package that keeps the machine's /run. Where that is no tmpfs, CRIU probes the kernel at every
 // start, and some test should meet that.
 const onMachinesRun = "internal/move/criu"
@@ -133,6 +138,9 @@ func (p *plan) packageJobs(s suite, pkg testPackage, binary string) ([]*queue.Jo
 		job := p.goTestJob(s, pkg, name+":"+test, binary, []string{test})
 		job.Command = append(job.Command, "-test.run=^"+test+"$")
 		job.Need = p.times.need(job.Name, queue.Medium)
+		if pkg.dir == "harness/bench" && slices.Contains(judgesDeadlines, test) {
+			job.Need = queue.Alone(queue.CoresPerSet)
+		}
 		jobs = append(jobs, p.chosen(job)...)
 	}
 	return jobs, nil
