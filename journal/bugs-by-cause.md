@@ -216,6 +216,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
 - [An open `perch stream` held up a rotation of keys](bugs/stream-holds-up-a-rotation.md)
 - [Nothing under systemd noticed a stuck node](bugs/stuck-node-is-never-restarted.md)
+- [With every node tainted, no controller could start to lift the taints](bugs/tainted-nodes-never-get-a-controller.md)
 - [A node's TCP did not leave from its own address](bugs/tcp-leaves-from-another-address.md)
 - [A tenant's pod with a network probe never moved](bugs/tenants-twin-is-never-ready.md)
 - [An unknown gRPC method was denied, and not unimplemented](bugs/unknown-method-is-denied.md)
@@ -351,6 +352,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
 - [A stop cuts a blocking transfer short](bugs/stop-cuts-a-transfer-short.md)
 - [A move's own stop left a watch with an unread event](bugs/stop-makes-an-unread-event.md)
+- [An agent's stop restarted a pod whose liveness probe may fail only once](bugs/stopped-agent-fails-a-probe-that-may-fail-only-once.md)
 - [A move or an agent's restart reset new connections to a busy server](bugs/strays-answer-resets-a-cookies-connection.md)
 - [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)
@@ -462,6 +464,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A move that was retried to the same target destroyed the task](bugs/retried-move-kills-the-task.md)
 - [Two quick link bounces lost a task's default routes](bugs/second-bounce-loses-the-ipv6-routes.md)
 - [A second move took a container that a cold move had yet to restart](bugs/second-cold-move-leaves-a-containers-files-in-run.md)
+- [A slow client of containerd destroyed a restarted container's files](bugs/slow-client-destroys-a-restarted-containers-files.md)
 - [A standby's freeze trusted what was read before the copy](bugs/standbys-freeze-trusts-what-was-read-before-the-copy.md)
 - [Stopping `perch run` during a CRIU move did not stop the program](bugs/stop-during-a-criu-move.md)
 - [A host that stopped cleanly was still given tasks](bugs/stopped-host-tells-nobody.md)
@@ -699,6 +702,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [Large states were frozen together, and waited for each other](bugs/large-states-freeze-together.md)
 - [A socket for each task stalled a rack's drain](bugs/link-watchers-stall-a-racks-drain.md)
 - [Many revocations cut the whole fleet off](bugs/many-revocations-cut-the-fleet-off.md)
+- [One Service with many UDP ports stopped every Service](bugs/many-udp-ports-stop-every-service.md)
 - [Many Unix connections lengthen the freeze](bugs/many-unix-connections-lengthen-the-freeze.md)
 - [Deletions beyond a budget were not announced](bugs/mass-deletion-is-not-announced.md)
 - [Tasks of alternating kinds held the log's thread for seconds](bugs/mixed-kinds-stall-the-store.md)
@@ -852,6 +856,14 @@ The entry collects unrelated bugs, or its cause was never traced.
 
 These entries have no line in the list of labels.
 
-- [A slow client of containerd destroyed a restarted container's files](bugs/slow-client-destroys-a-restarted-containers-files.md)
-- [An agent's stop restarted a pod whose liveness probe may fail only once](bugs/stopped-agent-fails-a-probe-that-may-fail-only-once.md)
-- [With every node tainted, no controller could start to lift the taints](bugs/tainted-nodes-never-get-a-controller.md)
+- [A cold move's stop failed a health check, which ended the container](bugs/cold-moves-stop-fails-a-health-check.md)
+- [A dead agent kept a running container from being killed](bugs/dead-agent-keeps-a-running-container-from-being-killed.md)
+- [Dead peers' probes kept live connections asleep](bugs/dead-peers-starve-live-probes.md)
+- [A gateway withheld a connection's first segment, and sent the second](bugs/gateway-lets-a-second-segment-overtake.md)
+- [Inherited descriptors kept a small task on its host](bugs/inherited-descriptors-reserve-too-much.md)
+- [An interrupted `podman stop` pinned a container](bugs/interrupted-podman-stop-pins-a-container.md)
+- [A move unshared the loader's pages, and its task was killed](bugs/move-unshares-the-loaders-pages.md)
+- [Perl's last `stat` stopped a move](bugs/perls-last-stat-stops-a-move.md)
+- [Freed memory that a fork had shared aborted every move](bugs/shared-freed-memory-aborts-every-move.md)
+- [A list of libraries that 0.7 had left stale was never mended](bugs/stale-list-of-libraries-is-never-mended.md)
+- [A connection through a task's own NAT waited for TCP's timer](bugs/translated-connection-is-not-resent.md)

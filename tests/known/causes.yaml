@@ -326,6 +326,7 @@ lsof-makes-a-busy-node-unmovable: platform
 machine-reverted-with-its-memory: lost-history
 manual-said-untrue-things: interface
 many-revocations-cut-the-fleet-off: limit
+many-udp-ports-stop-every-service: limit
 many-unix-connections-lengthen-the-freeze: limit
 mapped-writes-escaped-the-list-of-holds: guess
 mapped-writes-were-passed-over: guess
@@ -645,6 +646,7 @@ silent-host-gets-a-dead-hosts-name: lost-history
 silent-hosts-slow-moves: limit
 silent-move-stops-a-restored-store: lost-history
 simulated-operator-vouches-once: test
+slow-client-destroys-a-restarted-containers-files: race
 slow-client-fills-a-server: limit
 slow-clock-and-small-lockouts: several
 slow-disks-elect-nobody: timer
@@ -682,6 +684,7 @@ stop-makes-an-unread-event: side-effect
 stopped-agent-and-services-fail-a-liveness-probe: half-done
 stopped-agent-cuts-off-a-stopping-container: several
 stopped-agent-fails-a-pods-liveness-probe: half-done
+stopped-agent-fails-a-probe-that-may-fail-only-once: side-effect
 stopped-host-tells-nobody: race
 stopped-server-hangs-clients: missed-case
 stopping-agent-takes-moves: race
@@ -693,6 +696,7 @@ stream-holds-up-a-rotation: missed-case
 stuck-node-is-never-restarted: missed-case
 stuck-output-ignores-signals: platform
 syncs-that-nothing-checked: half-done
+tainted-nodes-never-get-a-controller: missed-case
 targets-take-uneven-shares: timer
 task-outlives-its-first-containerd-container: guess
 tcp-beyond-a-gateway-sleeps: timer

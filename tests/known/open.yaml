@@ -30,13 +30,13 @@ bugs:
   - name: slow-client-deletes-a-restarted-container
     kind: lost data
     text: >-
-      A containerd client hears that a cold move has stopped its container, and begins to delete it only after the move has aborted. It then deletes the restarted container with its files. Label such containers `perch.example/cold=forbid`.
+      A containerd client hears that a cold move has stopped its container, and begins to delete it only after the move has aborted. It then deletes the restarted container. Under overlayfs its files are kept for a week in `/var/lib/perch-salvage`, unless it has restarted again first. Label such containers `perch.example/cold=forbid`.
     scripts: [containerd-slow-client-deletes-a-restarted-container]
   - name: agents-stop-fails-a-probe-that-may-fail-only-once
     kind: lost data
     text: >-
-      The TCP, HTTP or gRPC probe that is under way as a node's agent stops or pauses fails, as can one that meets a freeze while `perch-services` is down or has just paused. With a liveness `failureThreshold` of 1, kubelet restarts the pod. Raise that, or drain the node first.
-    scripts: [stopped-agent-fails-a-probe-that-may-fail-only-once]
+      Up to two TCP, HTTP or gRPC probes can fail as a node's agent stops or pauses. New pods get a liveness `failureThreshold` of at least 3. A static pod, or one made before 0.8 or while no controller ran, keeps a lower one, and kubelet can restart it. Raise that, or drain the node first.
+    scripts: [stopped-agent-restarts-a-pod-that-kept-its-threshold]
   - name: cold-move-empties-a-containers-tmpfs
     kind: lost data
     text: >-
@@ -343,16 +343,6 @@ bugs:
     text: >-
       A machine that takes a deleted Node's name, at another IP address, never becomes ready. Switch the old host off, and retire it.
     scripts: [replaced-node-with-a-new-address-never-gets-ready]
-  - name: tainted-nodes-never-get-a-controller
-    kind: crash or hang
-    text: >-
-      If every agent falls silent and the controller's pods are replaced meanwhile, they cannot be scheduled, so nothing lifts the nodes' taints. Remove one by hand.
-    scripts: [tainted-nodes-never-get-a-controller]
-  - name: many-udp-ports-stop-every-service
-    kind: crash or hang
-    text: >-
-      One Service with thousands of pairs of a UDP port and a backend ends the translation of all Services.
-    scripts: [many-udp-ports-stop-every-service]
   - name: large-spread-groups-stall-the-store
     kind: crash or hang
     text: >-
