@@ -17,6 +17,6 @@
 If they take over half of the room, it writes the numbers whose old device is one from which the process can load, and then whole lists, parents first, up to that half. If the first kind alone exceeds the room, the move aborts.
 
 **What it costs.** The script's server grows from 3 to 7 MiB, and moves by standby. Each stale entry costs one read of `pagemap` in the freeze.
-A worker that keeps harmless stale numbers may load a library twice, as after a move by 0.7. A server as tight as the script's aborts its move if its libraries' old device number is also in use in the task at the target.
+A worker that keeps harmless stale numbers may load a library twice, as after a move by 0.7. A server as tight as the script's aborts its move if its libraries' old device number is also in use in the task at the target (`forked-server-on-a-like-device-cannot-move`, which is open).
 
 **Tests.** `TestSharedListsAreCopiedOnlyWithinTheRoom`, and the script under both engines.
