@@ -10,6 +10,6 @@
 
 **Cost.** A truncation and a lock for each container, in the freeze.
 
-**What remains.** A firm gate stays closed until the agent returns, even if the agent died before it had stopped the processes. A pod's gate is firm from the end of the copy.
+**What remains.** A firm gate stays closed until the agent returns, even if the agent died before it had stopped the processes. The script still failed in 1 of 9 runs, most likely for that reason, so it is no guard. A pod's gate is firm from the end of the copy.
 
 **Tests.** That script, and `TestAGateLapsesUnlessItIsMadeFirm`.
