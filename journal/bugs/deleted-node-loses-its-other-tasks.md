@@ -11,6 +11,6 @@ The scripts are `deleted-node-loses-its-other-tasks-to-a-short-silence` and `dea
 
 **Not chosen.** To name each pod's task in the store costs a write for every pod, and fails for a task that has a name already.
 
-**Cost.** A host is no longer retired by itself if one of its pods was deleted before a controller had seen the node fail, and that pod's task is still there. It then takes `perch host off` and `perch host retire`.
+**Cost.** A host is no longer retired by itself if one of its pods was deleted while no controller ran, and that pod's task is still there. It then takes `perch host off` and `perch host retire`. At first that was so for [any pod deleted early](dead-node-whose-pods-were-deleted-is-never-retired.md).
 
 **Tests.** `TestOnlyASilentHostWhoseNodeHasGoneIsRetired`, and the scripts.

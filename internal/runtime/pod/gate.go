@@ -18,7 +18,7 @@ import (
 
 const (
 	closedName, passingName = "closed", "passing"
-	taskName, copiedName    = "task", "copied"
+	taskName                = "task"
 	gatePoll                = 2 * time.Millisecond
 )
 
@@ -97,18 +97,8 @@ func (s Sandboxes) IsClosed(sandbox string) (bool, error) {
 	return s.has(sandbox, closedName)
 }
 
-// BeginCopy notes that a move may slow a sandbox's pod from now on, until OpenGate.
-func (s Sandboxes) BeginCopy(sandbox string) error {
-	return os.MkdirAll(s.path(sandbox, copiedName), 0o700)
-}
-
-// IsCopied reports whether that is so.
-func (s Sandboxes) IsCopied(sandbox string) (bool, error) { return s.has(sandbox, copiedName) }
-
-// OpenGate undoes CloseGate and BeginCopy.
-func (s Sandboxes) OpenGate(sandbox string) error {
-	return errors.Join(os.RemoveAll(s.path(sandbox, closedName)), os.RemoveAll(s.path(sandbox, copiedName)))
-}
+// OpenGate undoes CloseGate.
+func (s Sandboxes) OpenGate(sandbox string) error { return os.RemoveAll(s.path(sandbox, closedName)) }
 
 func (s Sandboxes) lock(ctx context.Context, sandbox string, how int) (*os.File, error) {
 	if err := os.MkdirAll(s.path(sandbox, ""), 0o700); err != nil {

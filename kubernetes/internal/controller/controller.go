@@ -74,6 +74,8 @@ type Controller struct {
 	turns  turns
 	// listing is held in listMoved.
 	listing sync.Mutex
+	// deleted has the pods whose tasks the roster has yet to record.
+	deleted deletedPods
 	// rosterError is the last that followNodes has logged.
 	rosterError string
 	// life ends when the process is told to stop. It gives up its lease only once the webhook has answered everyone.
@@ -90,6 +92,9 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 		if _, err := mgr.GetCache().GetInformer(ctx, kind); err != nil {
 			return err
 		}
+	}
+	if err := c.deleted.watch(ctx, mgr.GetCache()); err != nil {
+		return err
 	}
 	mgr.GetWebhookServer().Register("/pin", serve(c.pinEviction))
 	mgr.GetWebhookServer().Register("/evict", serve(c.evict))

@@ -11,7 +11,6 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/runtime/pod"
 )
 
 // This file keeps Kubernetes' nodes and the store's hosts in step, so that nodes can come and go with no perch command.
@@ -81,6 +80,7 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 		isNode[node.Name] = true
 	}
 	listPods := sync.OnceValues(func() (map[string][]*corev1.Pod, error) { return c.podsByNode(ctx) })
+	deleted, noted := c.deleted.list()
 	names, size := map[string]string{}, 0
 	var failed error
 	for _, name := range slices.Sorted(maps.Keys(hosts)) { // A name stays until the store no longer lists it.
@@ -89,19 +89,20 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 			continue
 		}
 		names[name] = ""
-		if isNode[name] && !h.Unreachable {
+		ofPods := parsePodTasks(roster.Data[name])
+		maps.Copy(ofPods, deleted[name])
+		isSound := isNode[name] && !h.Unreachable
+		if isSound && len(ofPods) == 0 {
 			continue
 		}
 		pods, err := listPods()
 		if err != nil {
 			return err
 		}
-		ofPods := parsePodTasks(roster.Data[name])
-		for _, p := range pods[name] {
-			ofPods.add(p.Status.PodIP)
-			if arrival, err := pod.ParseArrival(p.Annotations[pod.ArrivalKey]); err == nil { // A twin may have its task before it says so.
-				ofPods[arrival.Task] = true
-			}
+		if isSound {
+			failed = errors.Join(failed, c.keepOrphans(ctx, name, ofPods, tasksOf(pods[name]...)))
+		} else {
+			maps.Copy(ofPods, tasksOf(pods[name]...))
 		}
 		if text := ofPods.String(); size+len(text) <= maxRosterBytes {
 			names[name], size = text, size+len(text)
@@ -111,5 +112,9 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 			failed = errors.Join(failed, c.retire(ctx, h, ofPods))
 		}
 	}
-	return errors.Join(failed, c.edit(ctx, roster, func() { roster.Data = names }))
+	if err := c.edit(ctx, roster, func() { roster.Data = names }); err != nil {
+		return errors.Join(failed, err)
+	}
+	c.deleted.forgetUntil(noted)
+	return failed
 }

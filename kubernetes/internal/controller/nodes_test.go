@@ -43,6 +43,13 @@ func (f *fleet) ListTasks(_ context.Context, filter client.TaskFilter) iter.Seq2
 	}))
 }
 
+func (f *fleet) GetTask(_ context.Context, id addr.ID) (client.Task, error) {
+	if at := slices.IndexFunc(f.tasks, func(t client.Task) bool { return t.ID == id }); at >= 0 {
+		return f.tasks[at], nil
+	}
+	return client.Task{State: client.TaskDeleted}, nil
+}
+
 func (f *fleet) DeleteTasks(_ context.Context, r client.DeleteRequest) (int, error) {
 	f.tasks = slices.DeleteFunc(f.tasks, func(t client.Task) bool { return t.ID == r.Tasks[0].ID })
 	return 1, nil
@@ -71,12 +78,14 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		host                 client.Host
 		wasNode, isNode, pod bool
 		checkpoint           bool
-		hadPod, otherTask    bool
+		hadPod, otherTask    bool // The pod goes while its node seems sound.
+		hadLatePod           bool // It goes after its node, and no controller sees that.
 		retired              bool
 		taint                string
 	}{
 		"a deleted node":                 {host: client.Host{Unreachable: true}, wasNode: true, retired: true},
 		"one whose pods have been too":   {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, hadPod: true, retired: true},
+		"one whose pods went after it":   {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, hadLatePod: true, retired: true},
 		"one with a task of no pod's":    {host: client.Host{Unreachable: true, Tasks: 2}, wasNode: true, hadPod: true, otherTask: true},
 		"one that is off":                {host: client.Host{State: client.HostOff}, wasNode: true, retired: true},
 		"one that still has a pod":       {host: client.Host{Unreachable: true, Tasks: 1}, wasNode: true, pod: true},
@@ -96,16 +105,24 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 			w.must(server.Create(ctx, node))
 		}
 		follow()
+		p := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}, Status: corev1.PodStatus{PodIP: address}}
+		if c.pod || c.hadPod || c.hadLatePod {
+			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 7}, Host: "n"})
+		}
+		if c.hadPod {
+			witness := &Controller{store: store, api: server, cache: server}
+			witness.deleted.note(p)
+			w.must(witness.followNodes(ctx))
+			follow()
+		}
 		if c.wasNode && !c.isNode {
 			w.must(server.Delete(ctx, node))
 		}
-		p := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}, Status: corev1.PodStatus{PodIP: address}}
-		if c.pod || c.hadPod {
+		if c.pod || c.hadLatePod {
 			w.must(server.Create(ctx, p))
-			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 7}, Host: "n"})
-			follow()
 		}
-		if c.hadPod {
+		if c.hadLatePod {
+			follow()
 			w.must(server.Delete(ctx, p))
 		}
 		if c.otherTask {
@@ -128,6 +145,25 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		if c.retired && len(store.tasks) > 0 {
 			t.Errorf("%s: it has left the tasks %+v", name, store.tasks)
 		}
+	}
+}
+
+func TestTheRosterKeepsOnlyTheTasksThatOutliveTheirPods(t *testing.T) {
+	w, ctx := &world{T: t}, t.Context()
+	roster := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}
+	server := fake.NewClientBuilder().WithObjects(roster, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "n"}}).Build()
+	store := &fleet{hosts: map[string]client.Host{"n": {Name: "n"}}, tasks: []client.Task{{Mapping: addr.Mapping{ID: 7}, Host: "n"}, {Mapping: addr.Mapping{ID: 8}, Host: "other"}}}
+	c := &Controller{store: store, api: server, cache: server}
+	for _, id := range []addr.ID{7, 8, 9} {
+		c.deleted.note(&corev1.Pod{Spec: corev1.PodSpec{NodeName: "n"}, Status: corev1.PodStatus{PodIP: id.Addr().String()}})
+	}
+	for _, want := range []string{address, ""} {
+		w.must(c.followNodes(ctx))
+		w.must(server.Get(ctx, kube.ObjectKeyFromObject(roster), roster))
+		if roster.Data["n"] != want || len(c.deleted.notes) > 0 {
+			t.Errorf("with the tasks %+v, the roster is %q, and %d notes are left", store.tasks, roster.Data, len(c.deleted.notes))
+		}
+		store.tasks = nil
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/internal/wire"
 )
 
@@ -22,8 +23,20 @@ import (
 // maxRosterBytes keeps the roster's addresses within the size of a ConfigMap. A host whose pods do not fit is not retired.
 const maxRosterBytes = 768 << 10
 
-// podTasks is a value of the roster: the tasks of the pods that a node has had since it fell silent or was deleted.
+// podTasks is a value of the roster: the tasks of the pods that a node has had since it fell silent or was deleted,
+// and those that have outlived their pods.
 type podTasks map[addr.ID]bool
+
+func tasksOf(pods ...*corev1.Pod) podTasks {
+	tasks := podTasks{}
+	for _, p := range pods {
+		tasks.add(p.Status.PodIP)
+		if arrival, err := pod.ParseArrival(p.Annotations[pod.ArrivalKey]); err == nil { // A twin may have its task before it says so.
+			tasks[arrival.Task] = true
+		}
+	}
+	return tasks
+}
 
 func parsePodTasks(text string) podTasks {
 	tasks := podTasks{}

@@ -77,10 +77,7 @@ func (all holds) withHeld(ports map[string][]netip.AddrPort) map[string][]netip.
 func (all holds) update(ctx context.Context, ports map[string][]netip.AddrPort, routes map[netip.AddrPort]netip.AddrPort) (failed error) {
 	for sandbox, h := range all.bySandbox {
 		was, needed := h.diverted, ports[sandbox] != nil
-		closed, err := all.gates.IsClosed(sandbox) // Before that, a copy has only the ports of liveness probes diverted.
-		failed = errors.Join(failed, err)
-		h.diverted = needed && closed && !slices.ContainsFunc(ports[sandbox], func(at netip.AddrPort) bool { return !routes[at].IsValid() })
-		if was && h.diverted {
+		if h.diverted = needed && routes[ports[sandbox][0]].IsValid(); was && h.diverted {
 			probed, err := isConnected(all.prober, ports[sandbox])
 			needed, failed = probed || err != nil, errors.Join(failed, err)
 		}

@@ -26,7 +26,7 @@ import (
 
 // A frozen pod answers no probe over the network, and the kubelets of both its records would kill it for that. So this
 // file passes those probes in its place, as perch-runc holds back or passes those that use exec. Nor does any pod
-// answer while its node's agent is away, and one that is being copied may answer too slowly for its liveness probe.
+// answer while its node's agent is away.
 
 const (
 	// excuseEvery is far below a probe's shortest period, so at most one probe meets a freeze unexcused.
@@ -61,7 +61,7 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 		if err := from.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {
 			return err
 		}
-		if err := d.apply(s.routes(pods.Items, podStates, agent.isAway())); err != nil {
+		if err := d.apply(s.routes(pods.Items, runningPods, agent.isAway())); err != nil {
 			return err
 		}
 		if err := duty.take(willFor(pods.Items)); err != nil {
@@ -84,17 +84,17 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 // willFor works out what this process would do for the pods that have addresses, if the agent were away.
 func willFor(pods []corev1.Pod) (w will) {
 	var started []corev1.Pod
-	states := map[string]podState{}
+	running := map[string]bool{}
 	for i := range pods {
 		p := &pods[i]
 		ip, _ := netip.ParseAddr(p.Status.PodIP)
 		if addr.Prefix().Contains(ip) && p.DeletionTimestamp == nil {
 			started, w.Covered = append(started, asStarted(*p)), append(w.Covered, ip)
-			states[string(p.UID)] = podRunning
+			running[string(p.UID)] = true
 		}
 	}
 	var s substitute
-	w.Ports = slices.SortedFunc(maps.Keys(s.routes(started, func() (map[string]podState, error) { return states, nil }, true)), netip.AddrPort.Compare)
+	w.Ports = slices.SortedFunc(maps.Keys(s.routes(started, func() (map[string]bool, error) { return running, nil }, true)), netip.AddrPort.Compare)
 	for q, passes := range *s.passes.Load() {
 		if !passes {
 			w.Failing = append(w.Failing, [2]string{q.host, q.subject})
@@ -115,51 +115,24 @@ func asStarted(p corev1.Pod) corev1.Pod {
 	return p
 }
 
-// A podState says how well a pod can answer.
-type podState int
-
-const (
-	podSilent  podState = iota // It may be frozen, or has yet to arrive.
-	podSlowed                  // It is being copied, and may be throttled.
-	podRunning                 // No move touches it.
-)
-
-// podStates returns those of the node's pods, by their UIDs.
-func podStates() (map[string]podState, error) {
+// runningPods says, by their UIDs, whether the node's pods can answer: they have arrived, and their gates are open.
+func runningPods() (map[string]bool, error) {
 	records, failed := wrapper.Records()
-	states := map[string]podState{}
+	running := map[string]bool{}
 	for _, r := range records {
-		if r.Pod == nil || r.Pod.Name != "" {
-			continue
+		if r.Pod != nil && r.Pod.Name == "" {
+			closed, err := pod.Machine.IsClosed(r.Pod.Sandbox)
+			arrival, unread := pod.Machine.Expected(r.Pod.Sandbox)
+			others, several := running[r.Pod.UID]
+			running[r.Pod.UID], failed = !closed && arrival == nil && (others || !several), errors.Join(failed, err, unread)
 		}
-		state, err := stateOfSandbox(r.Pod.Sandbox)
-		if other, several := states[r.Pod.UID]; several {
-			state = min(state, other)
-		}
-		states[r.Pod.UID], failed = state, errors.Join(failed, err)
 	}
-	return states, failed
-}
-
-func stateOfSandbox(sandbox string) (podState, error) {
-	closed, err := pod.Machine.IsClosed(sandbox)
-	if closed || err != nil {
-		return podSilent, err
-	}
-	arrival, err := pod.Machine.Expected(sandbox)
-	if arrival != nil || err != nil {
-		return podSilent, err
-	}
-	copied, err := pod.Machine.IsCopied(sandbox)
-	if copied {
-		return podSlowed, err
-	}
-	return podRunning, err
+	return running, failed
 }
 
 // routes returns where the probes that are excused now must go instead, and prepares their answers.
-func (s *substitute) routes(pods []corev1.Pod, podStates func() (map[string]podState, error), agentAway bool) map[netip.AddrPort]netip.AddrPort {
-	podStates = sync.OnceValues(podStates)
+func (s *substitute) routes(pods []corev1.Pod, runningPods func() (map[string]bool, error), agentAway bool) map[netip.AddrPort]netip.AddrPort {
+	runningPods = sync.OnceValues(runningPods)
 	routes, passes := map[netip.AddrPort]netip.AddrPort{}, map[question]bool{}
 	for i := range pods {
 		p := &pods[i]
@@ -173,25 +146,21 @@ func (s *substitute) routes(pods []corev1.Pod, podStates func() (map[string]podS
 			ip = arrival.Task.Addr()
 		}
 		for _, probe := range networkProbes(p, arrival) {
-			state := podRunning
+			silent := moving
 			if moving {
-				state = podSilent
-				if states, err := podStates(); err == nil {
-					state = states[string(p.UID)]
-				}
+				running, err := runningPods()
+				silent = err != nil || !running[string(p.UID)]
 			}
-			cutOff := agentAway && addr.Prefix().Contains(ip)
-			if state == podRunning && !cutOff {
+			if cutOff := agentAway && addr.Prefix().Contains(ip); !silent && !cutOff {
 				break
 			}
-			// A pod that is not silent is only kept alive. One that is cut off serves nobody, so it is not kept ready even on that port.
-			diverted := state == podSilent && !probe.failing || state != podSilent && probe.vital
-			passing := diverted || !cutOff && !probe.failing
+			// A pod that is cut off serves nobody, so it is only kept alive.
+			excused := silent && !probe.failing || !silent && probe.vital
 			at := netip.AddrPortFrom(ip, probe.port)
 			if q := (question{cmp.Or(probe.host, at.String()), probe.subject}); !probe.mute {
-				passes[q] = passes[q] || passing
+				passes[q] = passes[q] || excused
 			}
-			if diverted {
+			if excused {
 				routes[at] = s.at
 			}
 		}

@@ -27,26 +27,24 @@ func TestProbesAreExcusedOnlyWhileAPodCannotAnswer(t *testing.T) {
 	s := &substitute{at: netip.MustParseAddrPort("[::1]:1")}
 	moving, twin := map[string]string{api.MovingKey: "db"}, map[string]string{api.MovingKey: "db", pod.ArrivalKey: `{"address": "` + address + `"}`}
 	for name, c := range map[string]struct {
-		annotations map[string]string
-		threshold   int32
-		state       podState
-		excused     bool
+		annotations   map[string]string
+		threshold     int32
+		runs, excused bool
 	}{
-		"at rest": {nil, 1, podRunning, false},
-		"queued":  {moving, 3, podRunning, false},
-		"copied":  {moving, 3, podSlowed, true},
-		"frozen":  {moving, 3, podSilent, true},
-		"touchy":  {moving, 1, podRunning, false},
-		"held":    {moving, 1, podSilent, true},
-		"awaited": {twin, 3, podSilent, true},
-		"arrived": {twin, 1, podRunning, false},
+		"at rest": {nil, 1, true, false},
+		"copied":  {moving, 3, true, false},
+		"frozen":  {moving, 3, false, true},
+		"touchy":  {moving, 1, true, false},
+		"held":    {moving, 1, false, true},
+		"awaited": {twin, 3, false, true},
+		"arrived": {twin, 1, true, false},
 	} {
 		var p corev1.Pod
 		p.UID, p.Annotations, p.Status.PodIP = "db", c.annotations, address
 		p.Spec.Containers = []corev1.Container{{Ports: []corev1.ContainerPort{{Name: "web", ContainerPort: 443}}, LivenessProbe: &corev1.Probe{
 			FailureThreshold: c.threshold, ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromString("web"), Scheme: corev1.URISchemeHTTPS}},
 		}}}
-		routes := s.routes([]corev1.Pod{p}, func() (map[string]podState, error) { return map[string]podState{"db": c.state}, nil }, false)
+		routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return map[string]bool{"db": c.runs}, nil }, false)
 		if (routes[netip.AddrPortFrom(netip.MustParseAddr(address), 443)] == s.at) != c.excused {
 			t.Errorf("%s: the routes are %v", name, routes)
 		}
@@ -100,7 +98,7 @@ func TestAFreezePassesNoReadinessProbeThatWasFailing(t *testing.T) {
 		{Name: "tcp", ReadinessProbe: &corev1.Probe{ProbeHandler: corev1.ProbeHandler{TCPSocket: &corev1.TCPSocketAction{Port: intstr.FromInt32(1)}}}},
 	}
 	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "http"}, {Name: "grpc"}, {Name: "tcp"}}
-	if routes := s.routes([]corev1.Pod{p}, func() (map[string]podState, error) { return nil, nil }, false); len(routes) != 1 || routes[s.at] != s.at {
+	if routes := s.routes([]corev1.Pod{p}, func() (map[string]bool, error) { return nil, nil }, false); len(routes) != 1 || routes[s.at] != s.at {
 		t.Errorf("the routes are %v", routes)
 	}
 	for path, want := range map[string]int{"/ready": http.StatusServiceUnavailable, "/live": http.StatusOK} {
