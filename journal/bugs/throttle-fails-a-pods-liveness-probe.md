@@ -6,12 +6,12 @@
 
 **Cause.** Probes were excused only from the closing of the pod's gate, and the throttle begins long before that.
 
-**Fix.** No throttle holds a task while an exec runs in one of its containers (`criu/probes.go`). That also covers Podman's health checks. Liveness probes over the network are passed by `perch-services` for the whole copy.
+**Fix.** No throttle holds a task while an exec runs in one of its containers (`criu/probes.go`). That also covers Podman's health checks. The same holds while kubelet probes it over the network. Those probes were at first passed for the whole copy, which [hid failures](copy-hides-a-failed-readiness-probe-on-the-liveness-port.md).
 
 **Not chosen.** To pass exec probes unrun, as a twin's are. Nothing tells a probe from a `kubectl exec` of the same command, which would then print nothing and succeed.
 
 **What is left.** The probe standby does not know of the copy, so a probe over the network can still be slowed while `perch-services` is down.
 
-**Cost.** A task that is probed for much of the time is throttled less, and may freeze for longer. A pod that hangs during its copy is restarted only after the move, unless its probe uses exec.
+**Cost.** A task that is probed for much of the time is throttled less, and may freeze for longer.
 
-**Tests.** `TestAThrottleLetsATaskAnswerItsProbes`, the row "copied" of `TestProbesAreExcusedOnlyWhileAPodCannotAnswer`, and the script.
+**Tests.** `TestAThrottleLetsATaskAnswerItsProbes`, `TestOnlyAPodThatIsBeingProbedIsSparedItsThrottle`, the script, and `throttle-fails-a-pods-http-liveness-probe`.

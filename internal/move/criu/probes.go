@@ -8,21 +8,26 @@ import (
 	"time"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/runtime/pod"
 )
 
 // A throttle can make a task's answer ten times slower, and a health check or a liveness probe that times out has the task
-// killed. Nothing tells such a probe from any other exec. So no throttle holds a task while an exec runs in one of its containers.
+// killed. Nothing tells such a probe from any other exec. So no throttle holds a task while an exec runs in one of its containers,
+// nor while kubelet probes its pod over the network.
 
 // probePoll is far below a probe's shortest timeout, which is a second.
 const probePoll = 20 * time.Millisecond
 
 type throttleFunc = func(ctx context.Context, percent *atomic.Int64)
 
-// hasExec reports whether a runtime has started a process in one of the task's containers.
+// hasExec reports whether a runtime has started a process in one of the task's containers, or kubelet is probing its pod.
 func (p *Pipeline) hasExec() bool {
 	return slices.ContainsFunc(p.trees, func(tree Tree) bool {
 		if tree.record == nil {
 			return false
+		}
+		if member := tree.record.Pod; member != nil && pod.Machine.IsProbed(member.Sandbox) {
+			return true
 		}
 		found, _ := tree.record.FindExec() // A container that cannot be read has ended, which the rounds report.
 		return found != nil

@@ -25,14 +25,19 @@ import (
 // A probe that is under way as a freeze begins fails, and some may not fail even once. For those this file stands in the
 // pod's gate, as an exec does, so that the freeze waits until they are diverted and the last real one has ended.
 
-// touchyPorts returns the addresses with such a probe, by the sandboxes of the pods that are leaving the node.
+// touchyPorts returns the addresses with such a probe, as leavingPorts does.
 func touchyPorts(pods []corev1.Pod) (map[string][]netip.AddrPort, error) {
+	return leavingPorts(pods, func(probe networkProbe) bool { return probe.failureThreshold == 1 && !probe.failing })
+}
+
+// leavingPorts returns the addresses of the wanted probes, by the sandboxes of the pods that are leaving the node.
+func leavingPorts(pods []corev1.Pod, wanted func(networkProbe) bool) (map[string][]netip.AddrPort, error) {
 	byUID, bySandbox := map[string][]netip.AddrPort{}, map[string][]netip.AddrPort{}
 	for i := range pods {
 		if p := &pods[i]; p.Annotations[api.MovingKey] != "" && p.Annotations[pod.ArrivalKey] == "" && p.DeletionTimestamp == nil {
 			ip, _ := netip.ParseAddr(p.Status.PodIP)
 			for _, probe := range networkProbes(p, nil) {
-				if probe.failureThreshold == 1 && !probe.failing {
+				if wanted(probe) {
 					byUID[string(p.UID)] = append(byUID[string(p.UID)], netip.AddrPortFrom(ip, probe.port))
 				}
 			}
@@ -106,6 +111,11 @@ func isConnected(command string, to []netip.AddrPort) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	return ownsConnection(sockets, command, to)
+}
+
+// ownsConnection is isConnected for a list of the node's sockets.
+func ownsConnection(sockets []*netlink.Socket, command string, to []netip.AddrPort) (bool, error) {
 	var links []string
 	for _, s := range sockets {
 		if ip, _ := netip.AddrFromSlice(s.ID.Destination); s.INode != 0 && slices.Contains(to, netip.AddrPortFrom(ip, s.ID.DestinationPort)) {

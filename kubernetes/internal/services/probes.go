@@ -55,6 +55,7 @@ func FollowMoves(ctx context.Context, from kube.Reader, cfg Config) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	agent := watchAgent(ctx, cfg.Agent)
+	go keepNotingProbes(ctx, from)
 	held := holds{pod.Machine, prober, map[string]*hold{}}
 	for wait.For(ctx, excuseEvery) && (stopping.Err() == nil || agent.isAway()) {
 		var pods corev1.PodList

@@ -26,9 +26,6 @@ const ofPod = ""
 
 // Export implements engine.Engine. It returns the records by their containers' names.
 func (Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
-	if err := pod.Machine.BeginCopy(n.Attached); err != nil {
-		return nil, err
-	}
 	versions, err := exportVersions(ctx, n)
 	if err != nil {
 		return nil, err
