@@ -210,7 +210,7 @@ func (p *Pipeline) copiers() (all []copier) {
 	}
 	for i, c := range all {
 		if c.throttle != nil {
-			all[i].throttle = sparingProbes(c.throttle, p.hasExec)
+			all[i].throttle = sparingProbes(c.throttle, p.isProbed)
 		}
 	}
 	return all

@@ -20,8 +20,8 @@ const probePoll = 20 * time.Millisecond
 
 type throttleFunc = func(ctx context.Context, percent *atomic.Int64)
 
-// hasExec reports whether a runtime has started a process in one of the task's containers, or kubelet is probing its pod.
-func (p *Pipeline) hasExec() bool {
+// isProbed reports whether a runtime has started a process in one of the task's containers, or kubelet is probing its pod.
+func (p *Pipeline) isProbed() bool {
 	return slices.ContainsFunc(p.trees, func(tree Tree) bool {
 		if tree.record == nil {
 			return false
