@@ -354,7 +354,7 @@ The kernel has `sched_autogroup_enabled`. It shares a core equally among session
 | `batch-kills-every-replica`, which had been a neighbour and was my first guess | 0 of 4 |
 
 In the failed run three scripts shared its cores, two of them with containers, and so did other work. So CI had not given the test the share that it planned. The five tests of the benchmark that judge the 2 s now have four cores to themselves.
-Their limits, timing, workloads and seeds are unchanged.
+Their limits, timing, workloads and seeds are unchanged. With four cores of its own the test passed 30 of 30. It failed once more when other work was put on those very cores.
 
 ## Other failures while 0.8 was made
 

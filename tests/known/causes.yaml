@@ -753,3 +753,8 @@ watcher-of-opens-moves-only-cold: side-effect
 watchers-depose-the-leader: limit
 window-probe-taken-for-a-state: guess
 zero-address-cannot-be-read-back: missed-case
+move-unshares-the-loaders-pages: side-effect
+stale-list-of-libraries-is-never-mended: releases
+perls-last-stat-stops-a-move: guess
+inherited-descriptors-reserve-too-much: guess
+shared-freed-memory-aborts-every-move: missed-case

@@ -736,7 +736,7 @@ bugs:
   - name: fork-of-lazily-freed-memory-keeps-a-task-from-moving
     kind: other promise
     text: >-
-      A container that forks after freeing over a sixteenth of its memory limit with `MADV_FREE` is refused in its freeze, and a dry run does not say so. Move it cold.
+      A container whose processes share more than a sixteenth of its limit in pages that were freed with `MADV_FREE` before a fork moves only cold. A dry run says so.
     scripts: [fork-of-lazily-freed-memory-keeps-a-task-from-moving]
   - name: full-link-stalls-a-stream
     kind: other promise
@@ -785,3 +785,8 @@ bugs:
     text: >-
       A cut can reset connections whose handshake by SYN cookie was under way. Give the server a backlog that fits its bursts.
     scripts: [cut-resets-connections-that-cookies-were-opening]
+  - name: forked-server-on-a-like-device-cannot-move
+    kind: other promise
+    text: >-
+      A server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that. Move it cold.
+    scripts: [forked-server-on-a-like-device-cannot-move]
