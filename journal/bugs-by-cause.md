@@ -55,6 +55,8 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A fresh agent swallowed another agent's discard](bugs/fresh-sibling-swallows-a-discard.md)
 - [An agent that had been given up took a new container](bugs/given-up-agent-takes-a-new-container.md)
 - [A task's history, a move's age and the digests gave false evidence](bugs/history-names-the-wrong-host.md)
+- [Inherited descriptors kept a small task on its host](bugs/inherited-descriptors-reserve-too-much.md)
+- [An interrupted `podman stop` pinned a container](bugs/interrupted-podman-stop-pins-a-container.md)
 - [A late answer to a closed twin changes a UDP socket's port (open)](bugs/late-answer-to-a-closed-twin-changes-a-udp-sockets-port.md)
 - [A late host stalled its rack's drain](bugs/late-host-stalls-its-racks-drain.md)
 - [An agent whose move program was missing for a moment was never restarted](bugs/late-move-program-keeps-the-agent-down.md)
@@ -78,6 +80,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A paused drain hid a replica from its spread group](bugs/paused-drain-hides-a-replica-from-its-group.md)
 - [A paused sender did not hear of a reset that was lost](bugs/paused-sender-misses-a-lost-reset.md)
 - [A paused perch-services had kubelet kill pods](bugs/paused-services-fail-probes.md)
+- [Perl's last `stat` stopped a move](bugs/perls-last-stat-stops-a-move.md)
 - [A pod's move passed over mounts that it did not know](bugs/pod-move-passes-over-mounts.md)
 - [A pull waited for every file system, and ignored a failure](bugs/pull-syncs-every-file-system.md)
 - [`host off --if-silent` lost the tasks of a host that a few other hosts reached](bugs/reachable-host-is-called-unreachable.md)
@@ -129,6 +132,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [Each crash of a program that dials left a lost task](bugs/crashed-dialer-leaves-a-lost-task.md)
 - [With the CRIU mover, deleting a task killed its program at once](bugs/criu-deletion-gave-no-sigterm.md)
 - [A task was listed with a checkpoint whose process had died](bugs/dead-checkpoint-is-still-listed.md)
+- [Dead peers' probes kept live connections asleep](bugs/dead-peers-starve-live-probes.md)
 - [A deadline let a task arrive, and forgot tasks whose check had failed](bugs/deadline-misses-arrivals-and-failed-checks.md)
 - [A deadline waited twice for a hung target](bugs/deadline-waits-twice-for-a-hung-target.md)
 - [Connections to a deleted task hung](bugs/deleted-address-hangs.md)
@@ -153,6 +157,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [Some calls lacked a term, a tenant or a date's meaning](bugs/fields-reached-only-some-calls.md)
 - [A server read a finished request again, after a cut or a gateway's death](bugs/finished-request-arrives-twice.md)
 - [An agent that started afresh left given-up programs running](bugs/fresh-agent-leaves-given-up-programs.md)
+- [A gateway withheld a connection's first segment, and sent the second](bugs/gateway-lets-a-second-segment-overtake.md)
 - [A gone source stopped a limited drain](bugs/gone-source-stops-a-limited-drain.md)
 - [A group that was held back moved anyway](bugs/held-group-moves-anyway.md)
 - [One host could lose another's tasks through the API](bugs/host-acts-on-another.md)
@@ -211,6 +216,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [An exec in a moved container of runc alone had the target's clock](bugs/runc-exec-after-a-move-has-another-clock.md)
 - [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
 - [A second drain overrode the first, and one uncordon lifted two cordons](bugs/second-drain-overrides-the-first.md)
+- [Freed memory that a fork had shared aborted every move](bugs/shared-freed-memory-aborts-every-move.md)
 - [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
 - [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
@@ -219,6 +225,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [With every node tainted, no controller could start to lift the taints](bugs/tainted-nodes-never-get-a-controller.md)
 - [A node's TCP did not leave from its own address](bugs/tcp-leaves-from-another-address.md)
 - [A tenant's pod with a network probe never moved](bugs/tenants-twin-is-never-ready.md)
+- [A connection through a task's own NAT waited for TCP's timer](bugs/translated-connection-is-not-resent.md)
 - [An unknown gRPC method was denied, and not unimplemented](bugs/unknown-method-is-denied.md)
 - [Unlabelling the last namespace opened its tenant's pods](bugs/unlabelled-namespace-opens-its-tenants-pods.md)
 - [An unready host at rest raises an alert (open)](bugs/unready-host-at-rest-raises-an-alert.md)
@@ -316,13 +323,16 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A look at a task could harm it, though its move then aborted](bugs/a-look-harms-the-task.md)
 - [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
 - [A handler over the vDSO moved with half a reading](bugs/clock-read-under-a-handler.md)
+- [A cold move's stop failed a health check, which ended the container](bugs/cold-moves-stop-fails-a-health-check.md)
 - [A move filled a hole in a tmpfs file](bugs/comparison-fills-a-hole-in-a-tmpfs.md)
+- [A copy hid a failed readiness probe on the liveness probe's port](bugs/copy-hides-a-failed-readiness-probe-on-the-liveness-port.md)
 - [A copy hid the failure of a probe that may not fail even once](bugs/copy-hides-a-probe-that-may-fail-only-once.md)
 - [A move kept a container charged for memory that was not its own](bugs/copy-keeps-what-a-task-has-freed.md)
 - [A CRIU move cuts a sleep short](bugs/criu-cuts-a-sleep-short.md)
 - [A program with a busy loopback connection could not be moved by CRIU](bugs/criu-reset-loopback-connections.md)
 - [A CRIU move killed a program that watches its parent](bugs/criu-sent-a-death-signal.md)
 - [A CRIU move took another task's Unix socket](bugs/criu-took-anothers-unix-socket.md)
+- [A dead node whose pods were deleted by force was never retired](bugs/dead-node-whose-pods-were-deleted-is-never-retired.md)
 - [A move killed a program that had `SIGSTKFLT` waiting](bugs/detour-unblocks-a-signal.md)
 - [A move passed probes that the pod was failing](bugs/excused-probes-had-never-passed.md)
 - [A long freeze had kubelet kill a healthy pod](bugs/freeze-fails-a-pods-liveness-probe.md)
@@ -341,6 +351,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [What a move cannot yet hide from a program](bugs/move-still-disturbs-a-program.md)
 - [A move made a task larger, and its limit then killed it](bugs/move-swells-a-tasks-memory.md)
 - [A move told each parent that its child had stopped](bugs/move-tells-a-parent-of-its-childs-stop.md)
+- [A move unshared the loader's pages, and its task was killed](bugs/move-unshares-the-loaders-pages.md)
 - [A moved pod read that it had no labels](bugs/moved-pod-reads-that-it-has-no-labels.md)
 - [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
@@ -483,6 +494,7 @@ Work was left unfinished, or a fact was kept only in the memory of a process tha
 - [A cold move ran a finished job again, or lost a container that could not start](bugs/cold-move-repeats-or-loses-a-container.md)
 - [A crash left half a volume that another container names](bugs/crash-leaves-half-a-volume-that-another-names.md)
 - [A target that crashed in mid-restore left a deleted file's copy](bugs/crashed-target-leaves-a-ghost.md)
+- [A dead agent kept a running container from being killed](bugs/dead-agent-keeps-a-running-container-from-being-killed.md)
 - [A DEL that failed kept a later `discard` from being given](bugs/failed-del-cancels-a-fences-discard.md)
 - [One bad disk kept the store down after a power cut](bugs/founder-without-room.md)
 - [Joins and new keys left a machine unable to start](bugs/joined-machines-in-a-rotation.md)
@@ -666,6 +678,7 @@ An older process, format or rule was still in use during or after an upgrade.
 - [A revocation that was repeated in mid-upgrade took effect again](bugs/repeated-revocation-in-mid-upgrade-kills-the-successor.md)
 - [A restore strands the hosts of 0.4](bugs/restore-in-mid-upgrade-strands-hosts.md)
 - [A revocation that was repeated after the upgrade's finish hit the successor](bugs/revocation-repeated-after-the-finish-kills-the-successor.md)
+- [A list of libraries that 0.7 had left stale was never mended](bugs/stale-list-of-libraries-is-never-mended.md)
 - [An upgrade makes an agent without root another machine (open)](bugs/upgrade-makes-an-agent-without-root-another-machine.md)
 - [Every cluster from the last release had the same id](bugs/upgraded-clusters-share-an-id.md)
 - [An upgraded replica still counted as an earlier build](bugs/upgraded-replica-still-counts-as-an-earlier-build.md)
@@ -851,19 +864,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [A cold move's stop failed a health check, which ended the container](bugs/cold-moves-stop-fails-a-health-check.md)
-- [A dead agent kept a running container from being killed](bugs/dead-agent-keeps-a-running-container-from-being-killed.md)
-- [Dead peers' probes kept live connections asleep](bugs/dead-peers-starve-live-probes.md)
-- [A gateway withheld a connection's first segment, and sent the second](bugs/gateway-lets-a-second-segment-overtake.md)
-- [Inherited descriptors kept a small task on its host](bugs/inherited-descriptors-reserve-too-much.md)
-- [An interrupted `podman stop` pinned a container](bugs/interrupted-podman-stop-pins-a-container.md)
-- [A move unshared the loader's pages, and its task was killed](bugs/move-unshares-the-loaders-pages.md)
-- [Perl's last `stat` stopped a move](bugs/perls-last-stat-stops-a-move.md)
-- [Freed memory that a fork had shared aborted every move](bugs/shared-freed-memory-aborts-every-move.md)
-- [A list of libraries that 0.7 had left stale was never mended](bugs/stale-list-of-libraries-is-never-mended.md)
-- [A connection through a task's own NAT waited for TCP's timer](bugs/translated-connection-is-not-resent.md)

@@ -63,3 +63,14 @@ None of these was run, unless it says so.
 - A kept checkpoint's container cannot be removed with `podman rm --force`: it fails after 30 s, and under 0.7 after 5 s.
 - The controller's `fellBack`, pods' limits, the CRIU engine, Podman 5 and runc alone were read or skipped, not played. No random faults under load were played.
 - By the code, a pod whose agent dies with its gate closed cannot be killed by kubelet either.
+
+## From those who mended the regressions
+
+- A health check that is run through Podman's API service, with `--health-on-failure`, can fail in a cold move's stop, abort the move and leave the container stopped.
+- If a dead node's pod is deleted by force while no controller runs, or before it has reported its address, the node's host is not retired.
+- While `perch-services` is down, a move's throttle can still slow a probe over the network.
+- A sole gateway that is cut off from the routers while a second one starts could repeat an outside client's first request.
+- A connection that NAT forwards into a nested namespace probably still waits for TCP's timer after an outage.
+- CRIU's restorer keeps the ordinary OOM score, so a task that grows by thousands of threads after its check could get a resident of a nearly full target killed.
+- Under cgroup v2, an agent without `CAP_SYS_RESOURCE` cannot protect a Podman container's stand-in from the OOM killer.
+- Ruby and gawk may be refused for their last `stat`, as Perl was.

@@ -82,6 +82,7 @@ cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
 cold-move-starts-a-program-in-another-directory: platform
 cold-move-swaps-a-podman-secret: guess
+cold-moves-stop-fails-a-health-check: side-effect
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
 congested-writers-deadlock: limit
@@ -94,6 +95,7 @@ containerd-move-drops-what-a-logger-has-yet-to-read: not-carried
 containers-share-what-criu-splits: not-carried
 containers-were-listed-once: race
 continuous-backup-went-by-names: guess
+copy-hides-a-failed-readiness-probe-on-the-liveness-port: side-effect
 copy-hides-a-probe-that-may-fail-only-once: side-effect
 copy-keeps-what-a-task-has-freed: side-effect
 copy-lacked-part-of-the-runtimes-state: not-carried
@@ -136,7 +138,10 @@ cut-off-router-names-no-host: partial-view
 cut-off-routers-stop-drains: partial-view
 cut-off-routers-trace-denies-a-running-task: partial-view
 data-directory-removed: platform
+dead-agent-keeps-a-running-container-from-being-killed: half-done
 dead-checkpoint-is-still-listed: missed-case
+dead-node-whose-pods-were-deleted-is-never-retired: side-effect
+dead-peers-starve-live-probes: missed-case
 deadline-assumed-a-fast-link: guess
 deadline-dropped-a-spread: timer
 deadline-misses-a-long-outage: timer
@@ -235,6 +240,7 @@ full-link-drops-uncounted: platform
 full-registry-crashes-an-agent: limit
 garbled-state: several
 gateway-bursts-and-floods: several
+gateway-lets-a-second-segment-overtake: missed-case
 gateway-link-bounce: platform
 gateway-test-bound-a-tentative-address: test
 ghosts-touch-live-files: side-effect
@@ -262,7 +268,9 @@ hot-task-storm-outlasts-its-moves: limit
 hung-host-holds-up-other-drains: partial-view
 identifier-issued-twice: lost-history
 idle-host-picks-the-wider-gateway: partial-view
+inherited-descriptors-reserve-too-much: guess
 input-with-another-meaning: interface
+interrupted-podman-stop-pins-a-container: guess
 ipv4-client-finds-no-name-with-addrconfig: platform
 ipv4-fragments: several
 ipv4-is-gone-after-an-address-is-removed: platform
@@ -390,6 +398,7 @@ move-swells-a-tasks-memory: side-effect
 move-tears-a-line-of-a-proc-file: not-carried
 move-tells-a-parent-of-its-childs-stop: side-effect
 move-to-a-host-of-0-5-drops-a-lock: releases
+move-unshares-the-loaders-pages: side-effect
 move-uses-up-a-proxys-outgoing-ports: not-carried
 moved-jvm-cannot-kill-its-child: not-carried
 moved-pod-keeps-its-old-memory-limit: platform
@@ -470,6 +479,7 @@ paused-scheduler-acts-on-old-facts: partial-view
 paused-sender-misses-a-lost-reset: guess
 paused-services-fail-probes: guess
 paused-task-waits-for-a-deleted-peer: missed-case
+perls-last-stat-stops-a-move: guess
 php-with-its-jit-never-moves: platform
 plan-enters-an-excluded-rack-later: race
 plan-enters-an-excluded-rack: missed-case
@@ -639,6 +649,7 @@ services-udp-backend: not-carried
 setting-makes-a-drain-kill: interface
 settings-that-cannot-work: interface
 shared-certificate-outlives-a-change-over-of-two-hosts: guess
+shared-freed-memory-aborts-every-move: missed-case
 shared-udp-port-goes-to-the-wrong-family: guess
 short-pause-repeats-datagrams: timer
 sigcont-and-a-killed-dump: half-done
@@ -663,6 +674,7 @@ sqlite-does-not-know-its-copy: not-carried
 sqlite-stops-harmless-moves: several
 staged-memory-changes-its-shape: not-carried
 stale-host-revives-an-ended-peering: lost-history
+stale-list-of-libraries-is-never-mended: releases
 stalled-readers-slow-a-server: timer
 stand-in-is-the-oom-killers-choice: side-effect
 standby-flips-a-bit-in-a-former-stack: side-effect
@@ -715,6 +727,7 @@ throttle-fails-a-pods-liveness-probe: side-effect
 tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit: limit
 tmpfs-filled-in-mid-move-escapes-the-limit: platform
 trace-refuses-an-outside-ipv4-address: interface
+translated-connection-is-not-resent: missed-case
 twin-deleted-without-a-controller-kills-its-pod: half-done
 twin-differs-from-its-pod: not-carried
 twin-misses-later-changes: race
@@ -753,8 +766,3 @@ watcher-of-opens-moves-only-cold: side-effect
 watchers-depose-the-leader: limit
 window-probe-taken-for-a-state: guess
 zero-address-cannot-be-read-back: missed-case
-move-unshares-the-loaders-pages: side-effect
-stale-list-of-libraries-is-never-mended: releases
-perls-last-stat-stops-a-move: guess
-inherited-descriptors-reserve-too-much: guess
-shared-freed-memory-aborts-every-move: missed-case

@@ -40,9 +40,10 @@ bugs:
   - name: cold-move-empties-a-containers-tmpfs
     kind: lost data
     text: >-
-      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does. So does one that aborts after the stop, except that Podman's containers then keep [most tmpfs mounts](docs/reference/files.md). Keep such files in a volume.
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`, as a restart does, even if it aborts after the stop. Keep such files in a volume.
     scripts:
       - cold-move-empties-a-containers-tmpfs
+      - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
   - name: move-in-mid-upgrade-loses-a-file-of-podman-cp
@@ -408,6 +409,11 @@ bugs:
     text: >-
       If a process is killed in its freeze, the robust mutexes that it holds in a shared file are never marked as abandoned, so others wait for ever.
     scripts: [killed-holder-keeps-a-robust-mutex]
+  - name: dead-agent-keeps-a-running-container-from-being-killed
+    kind: crash or hang
+    text: >-
+      If the source's agent dies just as a container's freeze begins, the container may run on while its runtime cannot kill it or exec in it. Start the agent again.
+    scripts: [dead-agent-keeps-a-running-container-from-being-killed]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -790,3 +796,14 @@ bugs:
     text: >-
       A server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that. Move it cold.
     scripts: [forked-server-on-a-like-device-cannot-move]
+  - name: first-request-outwaits-an-outage-at-two-gateways
+    kind: other promise
+    text: >-
+      In a cluster with more than one gateway, an outside client's first request on a connection waits for the client's own timer if an outage loses it. That can take as long as the outage did.
+    tests:
+      - {package: internal/agent, name: TestOneOfTwoGatewaysResendsAnOpeningAfterAnOutage}
+  - name: hiccup-of-two-gateways-resets-new-connections
+    kind: other promise
+    text: >-
+      In a cluster with more than one gateway, a gateway's pause can reset a task's new connections to an outside server that answered with SYN cookies, if their first request has two segments.
+    scripts: [hiccup-of-two-gateways-resets-new-connections]
