@@ -405,3 +405,9 @@ Three tests took the release, and four took the first fixes. Their leads are in 
 
 **Changed tests.** Each was read by someone who had not changed it. Two of Kubernetes' were weaker, and each hid a regression. The standby's rig no longer covers the form of deleted files that a target of 0.7 gets.
 `dry-run-in-mid-upgrade-ignores-max-stall` and `host-of-the-last-release-drops-a-programs-max-stall` lost their trigger when they were aimed at 0.7.
+
+An eighth test took the last fixes, at c95afde9 and a0163372. It found 6 bugs, of which 3 are regressions and 2 lose data. One was mended, and the rest are listed.
+It called the tests of overfull pipes weaker on their size, which nothing holds exact any more. `TestCommandsDuringTheCopy` covers only a standby.
+**No test has seen** that last mend, nor run the checksums against corruption, the mends at gateways, the UDP slots, or the subPaths.
+
+`holds-ordinary-tasks-move` ran whole for programs after the mends of moves: 91 of 92 moved, and the other is the listed family of 151 processes. Under Podman its first 50 cases held before its time ran out.

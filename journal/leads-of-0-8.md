@@ -74,3 +74,13 @@ None of these was run, unless it says so.
 - CRIU's restorer keeps the ordinary OOM score, so a task that grows by thousands of threads after its check could get a resident of a nearly full target killed.
 - Under cgroup v2, an agent without `CAP_SYS_RESOURCE` cannot protect a Podman container's stand-in from the OOM killer.
 - Ruby and gawk may be refused for their last `stat`, as Perl was.
+
+## The last fixes
+
+- Read only in part, and not run: checksums against real corruption, the gateway changes, UDP slots, subPaths, d3770232.
+- 70f95fe8 translates an answer only if the socket's port would pick that backend *now*. An answer that is on its way as a Service gains a pod, or as 9b0c554f changes the number of slots, may come from the backend's own address, which a resolver drops.
+- A pipe's enlargement past /proc/sys/fs/pipe-max-size needs `CAP_SYS_RESOURCE`, so a spliced pipe of 1 MiB may still abort on fragmented memory.
+- `checkMountType` now refuses a container's own NFS mount and a read-only overlay, cold too, though neither has files to lose. The manual says so.
+- Salvage applies for the whole life of a task that an abort started, so a deliberate deletion months later frees no disk for a week.
+- The webhook also changes a static pod's mirror, which then shows 3 while kubelet uses 1.
+- The claim that three failures suffice assumes that probes fail by timeout. After a slow probe, kubelet's pending tick can put three quick failures within a second.

@@ -16,7 +16,7 @@
 | Carry the bytes to the target's logger | The source's logger may be in the middle of a line, and an abort would have to put them back. |
 | **Wait before the commit** | Chosen. It is the rule for conmon too. |
 
-**What is left.** A cold move aborts if the logger reads nothing for 10 s, and the restart at the source then ends that logger, as any restart does. A container with a terminal may have output that its shim has yet to pass to the pipe.
+**What is left.** A cold move goes on if the logger reads nothing for 10 s, and what it had yet to read is lost, as at any restart. At first the move aborted there. That saved nothing, and a second independent test showed a drain restarting such a container three times: `unread-log-restarts-a-container-at-every-cold-move`. A container with a terminal may have output that its shim has yet to pass to the pipe.
 
 **Cost.** One `open` and one `ioctl` for each pipe in the freeze. A container whose logger is always behind does not move live, and each try freezes it for 250 ms or more.
 

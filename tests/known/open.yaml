@@ -89,6 +89,11 @@ bugs:
     text: >-
       A `podman cp` into a host's directory that moves with the container can succeed after the last round, and its file is lost. Copy files after the move.
     scripts: [cold-move-loses-a-podman-cp-into-a-mounted-directory]
+  - name: throttles-backlog-fails-a-pods-liveness-probe
+    kind: lost data
+    text: >-
+      If a busy pod is copied over a slow link, its clients' requests queue up, and its liveness probe can time out behind them, so that kubelet restarts it. Give the probe a longer timeout.
+    scripts: [throttles-backlog-fails-a-pods-liveness-probe]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -327,6 +332,11 @@ bugs:
     text: >-
       `podman rename` and `ctr container label` succeed during a copy, and the move undoes them. Repeat them on the target.
     scripts: [move-undoes-a-podman-rename]
+  - name: raised-threshold-fails-a-second-apply-of-a-pod
+    kind: wrong answer
+    text: >-
+      Perch raises a new pod's network liveness `failureThreshold` to 3, so applying a bare pod's manifest again is refused if it has less. Write 3 there.
+    scripts: [raised-threshold-fails-a-second-apply-of-a-pod]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -414,6 +424,11 @@ bugs:
     text: >-
       If the source's agent dies just as a container's freeze begins, the container may run on while its runtime cannot kill it or exec in it. Start the agent again.
     scripts: [dead-agent-keeps-a-running-container-from-being-killed]
+  - name: aborted-cold-move-leaves-failed-health-checks-that-end-the-container
+    kind: crash or hang
+    text: >-
+      After an aborted cold move, a Podman container's failed health checks still count, so `--health-on-failure kill` can end it as it starts. Give it a `--health-start-period` longer than its stop and start.
+    scripts: [aborted-cold-move-leaves-failed-health-checks-that-end-the-container]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -799,7 +814,7 @@ bugs:
   - name: first-request-outwaits-an-outage-at-two-gateways
     kind: other promise
     text: >-
-      In a cluster with more than one gateway, an outside client's first request on a connection waits for the client's own timer if an outage loses it. That can take as long as the outage did.
+      In a cluster with more than one gateway, an outside client's first request on a connection waits for the client's own timer if an outage or a gateway's death loses it. That can take as long as the outage did, or over 2 s.
     tests:
       - {package: internal/agent, name: TestOneOfTwoGatewaysResendsAnOpeningAfterAnOutage}
   - name: hiccup-of-two-gateways-resets-new-connections
@@ -807,3 +822,13 @@ bugs:
     text: >-
       In a cluster with more than one gateway, a gateway's pause can reset a task's new connections to an outside server that answered with SYN cookies, if their first request has two segments.
     scripts: [hiccup-of-two-gateways-resets-new-connections]
+  - name: deadline-tries-every-cut-host-before-its-sound-target
+    kind: other promise
+    text: >-
+      Under a deadline, a cold move tries every other host before the one that its live move was using. If many are cut off from the source, it misses the deadline. Name the targets with `--to`.
+    scripts: [deadline-tries-every-cut-host-before-its-sound-target]
+  - name: interrupted-podman-stop-bars-a-cold-move
+    kind: other promise
+    text: >-
+      After an interrupted `podman stop`, a container that serves on cannot move cold.
+    scripts: [interrupted-podman-stop-bars-a-cold-move]

@@ -109,7 +109,8 @@ func unreadIn(pipes []descriptor) (total int, err error) {
 }
 
 // awaitLogPipes gives up soon on a logger that sleeps, since the task is frozen meanwhile. A cold move has stopped the
-// container already, and an abort would end the logger too, so that waits for as long as the logger keeps reading.
+// container already, and an abort would end the logger too, so that waits for as long as the logger keeps reading, and then
+// goes on.
 func (m *member) awaitLogPipes(ctx context.Context, cold bool) error {
 	began := time.Now()
 	lastRead, lastLook, before := began, began, 0
@@ -128,11 +129,11 @@ func (m *member) awaitLogPipes(ctx context.Context, cold bool) error {
 			asleep += now.Sub(lastLook)
 		}
 		lastLook, before = now, unread
-		tooSlow := asleep > stuckLoggerTimeout || now.Sub(began) > busyLoggerTimeout
-		if cold {
-			tooSlow = now.Sub(lastRead) > busyLoggerTimeout
+		if cold && now.Sub(lastRead) > busyLoggerTimeout {
+			mover.Warn(ctx, fmt.Sprintf("the logging binary of container %s has stopped reading, so %d bytes of its output are lost", m.ID, unread))
+			return nil
 		}
-		if tooSlow {
+		if !cold && (asleep > stuckLoggerTimeout || now.Sub(began) > busyLoggerTimeout) {
 			return mover.Obstacle{
 				Reason: fmt.Sprintf("the logging binary of container %s has yet to read %d bytes of its output", m.ID, unread),
 				Remedy: "let it catch up, and try again", Passing: true,
