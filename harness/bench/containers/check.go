@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"perch.example/perch/client"
 )
 
-// maxExamples bounds the violations that a report explains.
+// maxExamples bounds the violations of each kind that a report explains, so that a common kind cannot hide a rare one.
 const maxExamples = 12
 
 func (r *run) violation(kind *int, n int, format string, args ...any) {
 	*kind += n
-	if n > 0 && len(r.report.Examples) < maxExamples {
+	if r.explained == nil {
+		r.explained = map[*int]int{}
+	}
+	if n > 0 && r.explained[kind] < maxExamples {
+		r.explained[kind]++
 		r.report.Examples = append(r.report.Examples, fmt.Sprintf(format, args...))
 	}
 }
@@ -37,33 +42,50 @@ func (r *run) check(ctx context.Context) error {
 		r.violation(&v.Unfinished, 1, "the drain did not end: %v", r.drain.failure)
 	}
 	r.noteLateKills()
-	audits := make([][]audit, len(r.parts))
+	audits, unread := r.planAudits(running, stored)
+	findings, err := opCheck.onEach(ctx, r.parts, func(p part) []audit { return audits[p.index] })
+	for _, f := range slices.Concat(findings...) {
+		r.violation(&v.BadState, 1, "%s", f.Text)
+		if f.Unread {
+			unread = append(unread, r.tasks[f.Container].Name)
+		}
+	}
+	if len(unread) > 0 {
+		slices.Sort(unread)
+		r.report.Unchecked = append(r.report.Unchecked, "the values of these containers, which could not be read: "+strings.Join(unread, ", "))
+	}
+	return err
+}
+
+// planAudits judges each container's streams and whereabouts. It returns each site's audits, and the names of the
+// containers that can have none because they do not run, once, where the store says.
+func (r *run) planAudits(running map[string][]string, stored []client.Task) (audits [][]audit, unread []string) {
+	v := &r.report.Violations
+	audits = make([][]audit, len(r.parts))
 	for _, t := range r.tasks {
 		hosts, want := running[t.Name], stored[t.Index]
 		t.died = len(hosts) == 0 && r.diedWithVictim(t)
-		whole := r.checkStreams(t)
+		r.checkStreams(t)
 		switch {
 		case len(hosts) > 1:
 			r.violation(&v.TwoCopies, 1, "%s runs on %v", t.Name, hosts)
-		case t.died:
+			unread = append(unread, t.Name)
+		case t.died: // The scenario destroyed its values.
 		case !slices.Equal(hosts, []string{want.Host}):
-			r.violation(&v.TaskLost, 1, "%s runs on %v, and the store has it %s on %q", t.Name, hosts, want.State, want.Host)
-		case whole: // or nobody knows what it must hold
+			r.violation(&v.TaskLost, 1, "%s is lost: it runs on %v, and the store has it %s on %q", t.Name, hosts, want.State, want.Host)
+			unread = append(unread, t.Name)
+		default:
 			site := r.layout.named[want.Host].site
 			audits[site] = append(audits[site], t.auditOn(want.Host))
 		}
 	}
-	findings, err := opCheck.onEach(ctx, r.parts, func(p part) []audit { return audits[p.index] })
-	for _, finding := range slices.Concat(findings...) {
-		r.violation(&v.BadState, 1, "%s", finding)
-	}
-	return err
+	return audits, unread
 }
 
 func (t *task) auditOn(host string) audit {
 	a := audit{Container: t.Index, ID: t.id, Host: host}
 	for _, s := range t.streams {
-		a.Writes = append(a.Writes, s.Scheduled)
+		a.Writes = append(a.Writes, writeCount{Answered: len(s.Answered), Scheduled: s.Scheduled})
 	}
 	return a
 }
@@ -107,8 +129,8 @@ func (r *run) diedWithVictim(t *task) bool {
 	})
 }
 
-// checkStreams reports whether every write was answered.
-func (r *run) checkStreams(t *task) (whole bool) {
+// checkStreams counts the writes that got a wrong answer or none.
+func (r *run) checkStreams(t *task) {
 	v := &r.report.Violations
 	for _, s := range t.streams {
 		switch {
@@ -121,5 +143,4 @@ func (r *run) checkStreams(t *task) (whole bool) {
 			r.violation(&v.Reset, 1, "a connection to %s broke: %s", t.Name, s.Failure)
 		}
 	}
-	return !slices.ContainsFunc(t.streams, func(s streamLog) bool { return s.Ending != allAnswered })
 }

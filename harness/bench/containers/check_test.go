@@ -78,7 +78,7 @@ func played(t *testing.T, forgetful bool) (*stream, *fake) {
 		}
 		return !forgetful
 	}
-	must(t, c.sweep(ctx, f.dial(), make([]uint32, c.keys()), c.put, c.stored))
+	must(t, c.sweep(ctx, f.dial(), c.firstContents(), c.put, c.stored))
 	s := &stream{container: c, conn: closing{f.dial(), stop}}
 	s.play(ctx, time.Now(), func() time.Duration { return 0 })
 	must(t, s.conn.Close())
@@ -97,7 +97,9 @@ func (c closing) Close() error {
 
 func TestALostWriteIsFoundByTheNext(t *testing.T) {
 	s, _ := played(t, true)
-	if r := new(run); r.checkStreams(&task{streams: []streamLog{s.streamLog}}) || r.report.Violations.BadState != 1 {
+	r := new(run)
+	r.checkStreams(&task{streams: []streamLog{s.streamLog}})
+	if r.report.Violations.BadState != 1 {
 		t.Errorf("got %+v", r.report.Verdict)
 	}
 }
@@ -108,13 +110,13 @@ func TestAnyWrongValueOrFileIsFound(t *testing.T) {
 		t.Fatal(s.Failure)
 	}
 	c := s.container
-	want := c.contentsAfter([]int{s.Scheduled})
-	must(t, c.sweep(t.Context(), f.dial(), want.versions, c.get, c.got))
-	if err := c.sweep(t.Context(), f.dial(), c.contentsAfter([]int{s.Scheduled + 1}).versions, c.get, c.got); !errors.Is(err, errWrong) {
+	want := c.contentsAfter([]writeCount{{s.Scheduled, s.Scheduled}})
+	must(t, c.sweep(t.Context(), f.dial(), want, c.get, c.got))
+	if err := c.sweep(t.Context(), f.dial(), c.contentsAfter([]writeCount{{s.Scheduled + 1, s.Scheduled + 1}}), c.get, c.got); !errors.Is(err, errWrong) {
 		t.Error("the loss of the last write gave", err)
 	}
 	f.values["1000001099"][valueSize-1]++
-	if err := c.sweep(t.Context(), f.dial(), want.versions, c.get, c.got); !errors.Is(err, errWrong) {
+	if err := c.sweep(t.Context(), f.dial(), want, c.get, c.got); !errors.Is(err, errWrong) {
 		t.Error("a changed value gave", err)
 	}
 	const size = 11 + valueSize
@@ -127,7 +129,7 @@ func TestAnyWrongValueOrFileIsFound(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		must(t, errors.Join(c.makeVolume(dir), os.WriteFile(filepath.Join(dir, "log"), f.log, 0o600), os.WriteFile(filepath.Join(dir, change.file), change.content, 0o600)))
-		if err := c.checkVolume(dir, want.logged); (err == nil) != (name == "nothing") {
+		if err := c.checkVolume(dir, want); (err == nil) != (name == "nothing") {
 			t.Errorf("%s gave %v", name, err)
 		}
 	}

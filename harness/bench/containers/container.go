@@ -54,35 +54,53 @@ func (c *container) writes(connection int) iter.Seq2[time.Duration, value] {
 	}
 }
 
+// A writeCount says how far a connection got. The writes between the two numbers may or may not have been applied.
+type writeCount struct{ Answered, Scheduled int }
+
 // contents are what a container must hold.
 type contents struct {
-	versions []uint32 // by key
-	logged   uint64   // the sum of the checksums that its log must have
+	versions []uint32 // by key, after the answered writes
+	logged   uint64   // the sum of the checksums that its log must have for them
+	// unanswered has the number of further writes to a key. The key may hold the value of any of them.
+	unanswered map[int]uint32
+	// mayBeLogged has the checksums of the unanswered writes. The log may have each once.
+	mayBeLogged map[uint64]bool
 }
 
+// firstContents are those before any write.
+func (c *container) firstContents() contents { return contents{versions: make([]uint32, c.keys())} }
+
 // contentsAfter returns them for when each connection has made so many writes.
-func (c *container) contentsAfter(writes []int) contents {
-	want := contents{versions: make([]uint32, c.keys())}
+func (c *container) contentsAfter(counts []writeCount) contents {
+	want := c.firstContents()
+	want.unanswered, want.mayBeLogged = map[int]uint32{}, map[uint64]bool{}
 	var request []byte
-	log := func(v value) {
-		if c.log != "" {
-			request = v.in(request[:0], c.put)
-			want.logged += checksum(request)
+	logEntry := func(v value) uint64 {
+		if c.log == "" {
+			return 0
 		}
+		request = v.in(request[:0], c.put)
+		return checksum(request)
 	}
 	if c.logsFill {
 		for key := range want.versions {
-			log(value{c.seed, key, 0})
+			want.logged += logEntry(value{c.seed, key, 0})
 		}
 	}
-	for connection, left := range writes {
+	for connection, count := range counts {
+		n := 0
 		for _, old := range c.writes(connection) {
-			if left <= 0 {
+			if n >= count.Scheduled {
 				break
 			}
-			left--
-			want.versions[old.key] = old.next().version
-			log(old.next())
+			if n < count.Answered {
+				want.versions[old.key] = old.next().version
+				want.logged += logEntry(old.next())
+			} else {
+				want.unanswered[old.key]++
+				want.mayBeLogged[logEntry(old.next())] = true
+			}
+			n++
 		}
 	}
 	return want
@@ -134,7 +152,7 @@ func (s *site) startContainer(ctx context.Context, m *machine, c *container) (ad
 	if err != nil {
 		return 0, fmt.Errorf("%s does not listen: %w", c.Name, err)
 	}
-	return id, c.sweep(ctx, conn, make([]uint32, c.keys()), c.put, c.stored)
+	return id, c.sweep(ctx, conn, c.firstContents(), c.put, c.stored)
 }
 
 // dialInside connects over a container's own loopback device, which is faster than any link.
@@ -147,7 +165,8 @@ func (m *machine) dialInside(ctx context.Context, id addr.ID) (net.Conn, error) 
 }
 
 // sweep makes one request for each key, checks the answers, and closes the connection.
-func (c *container) sweep(ctx context.Context, conn net.Conn, versions []uint32, ask, answer string) error {
+func (c *container) sweep(ctx context.Context, conn net.Conn, want contents, ask, answer string) error {
+	versions := want.versions
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -169,11 +188,15 @@ func (c *container) sweep(ctx context.Context, conn net.Conn, versions []uint32,
 			}
 		}
 	}()
-	var want []byte
+	var certain []byte
 	answers := bufio.NewReaderSize(conn, 256<<10)
 	for key, version := range versions {
-		want = value{c.seed, key, version}.in(want[:0], answer)
-		if err := expect(answers, want); err != nil {
+		certain = value{c.seed, key, version}.in(certain[:0], answer)
+		allowed := [][]byte{certain}
+		for later := range want.unanswered[key] {
+			allowed = append(allowed, value{c.seed, key, version + later + 1}.in(nil, answer))
+		}
+		if err := expect(answers, allowed...); err != nil {
 			return errors.Join(fmt.Errorf("%s, key %d: %w", c.Name, key, err), ctx.Err())
 		}
 		if key%batch == 0 {

@@ -46,6 +46,8 @@ type run struct {
 	meters      []meterLog
 	stolen      []float64 // seconds, under the traffic
 
+	explained map[*int]int // how many examples the report has of each kind of violation
+
 	mu sync.Mutex // guards struck, and report.Unchecked, while the traffic runs
 	// struck has the time by which each node that was killed without warning was certainly silent, by name.
 	struck map[string]time.Duration

@@ -14,7 +14,7 @@ func TestAFreezeChangesNoWritesTimeAndCountsInFull(t *testing.T) {
 	for _, freeze := range []time.Duration{5 * ms, 20 * ms, 50 * ms} {
 		synctest.Test(t, func(t *testing.T) {
 			c, f, began := only(t, "connections: 1, rate: 5000"), &fake{values: map[string][]byte{}}, time.Now()
-			must(t, c.sweep(t.Context(), f.dial(), make([]uint32, c.keys()), c.put, c.stored))
+			must(t, c.sweep(t.Context(), f.dial(), c.firstContents(), c.put, c.stored))
 			f.replaces = func() bool {
 				if now := time.Since(began); now >= frozenAt {
 					time.Sleep(frozenAt + freeze - now)

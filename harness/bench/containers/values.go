@@ -59,18 +59,31 @@ func appendNoise(b []byte, seed, n uint64, size int) []byte {
 
 var errWrong = errors.New("a wrong answer")
 
-// expect reads some bytes. It compares them as they come, since a wrong answer may be shorter.
-func expect(from *bufio.Reader, want []byte) error {
-	for len(want) > 0 {
+// expect reads one of some answers, which are equally long. It compares the bytes as they come, since a wrong answer
+// may be shorter.
+func expect(from *bufio.Reader, answers ...[]byte) error {
+	for read, size := 0, len(answers[0]); read < size; {
 		if _, err := from.Peek(1); err != nil {
 			return err
 		}
-		got, _ := from.Peek(min(from.Buffered(), len(want)))
-		if !bytes.HasPrefix(want, got) {
-			return fmt.Errorf("%w: %.40q in place of %.40q", errWrong, got, want)
+		got, _ := from.Peek(min(from.Buffered(), size-read))
+		var matching [][]byte
+		for i, answer := range answers {
+			if !bytes.HasPrefix(answer[read:], got) {
+				continue
+			}
+			if matching == nil {
+				matching = answers[i : i+1 : i+1] // One answer is the usual case, and allocates nothing.
+			} else {
+				matching = append(matching, answer)
+			}
 		}
+		if matching == nil {
+			return fmt.Errorf("%w: %.40q in place of %.40q", errWrong, got, answers[0][read:])
+		}
+		answers = matching
+		read += len(got)
 		_, _ = from.Discard(len(got))
-		want = want[len(got):]
 	}
 	return nil
 }

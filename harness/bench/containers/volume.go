@@ -5,9 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"hash/maphash"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -41,12 +42,13 @@ func (c *container) makeVolume(dir string) error {
 	return err
 }
 
-// checkVolume fails unless it has its idle files, and a log whose checksums add up to logged.
-func (c *container) checkVolume(dir string, logged uint64) error {
-	for name, want := range c.idleFiles() {
+// checkVolume fails unless it has its idle files, and a log with each answered write once, each unanswered
+// write at most once, and nothing else.
+func (c *container) checkVolume(dir string, want contents) error {
+	for name, content := range c.idleFiles() {
 		if got, err := os.ReadFile(filepath.Join(dir, name)); err != nil {
 			return err
-		} else if !bytes.Equal(got, want) {
+		} else if !bytes.Equal(got, content) {
 			return fmt.Errorf("%s has changed", name)
 		}
 	}
@@ -62,18 +64,27 @@ func (c *container) checkVolume(dir string, logged uint64) error {
 	if c.dialect == resp {
 		err = expect(log, []byte("*2\r\n$6\r\nSELECT\r\n$1\r\n0\r\n"))
 	}
+	optional := maps.Clone(want.mayBeLogged)
 	for err == nil {
-		if _, err = io.ReadFull(log, request); err == nil {
-			sum += checksum(request)
+		if _, err = io.ReadFull(log, request); err != nil {
+			break
+		}
+		if entry := checksum(request); optional[entry] {
+			delete(optional, entry)
+		} else {
+			sum += entry
 		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", c.log, err)
-	} else if sum != logged {
+	} else if sum != want.logged {
 		return fmt.Errorf("%s does not have each write once", c.log)
 	}
 	return nil
 }
 
-// checksum is summed over a log's requests, since connections' writes may come in any order.
-func checksum(request []byte) uint64 { return 1<<32 | uint64(crc32.ChecksumIEEE(request)) }
+// checksum is summed over a log's requests, since connections' writes may come in any order. It also tells an
+// unanswered write from millions of others, for which 32 bits are too few. It never leaves the process.
+func checksum(request []byte) uint64 { return maphash.Bytes(checksumSeed, request) }
+
+var checksumSeed = maphash.MakeSeed()

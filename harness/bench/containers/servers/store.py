@@ -20,8 +20,20 @@ def answer(unread):
             db.execute("replace into pairs values (?, ?)", (key, value))
             yield b"+"
         else:
-            yield db.execute("select value from pairs where key = ?", (key,)).fetchone()[0]
+            row = db.execute("select value from pairs where key = ?", (key,)).fetchone()
+            yield row[0] if row else b"no such key"
     db.commit()
+
+
+def serve(client, unread):
+    """Answers what has come, and says whether the connection is still open."""
+    try:
+        more = client.recv(1 << 18)
+        unread += more
+        client.sendall(b"".join(answer(unread)))
+    except OSError:
+        return False
+    return bool(more)
 
 
 while True:
@@ -30,9 +42,6 @@ while True:
             client = listener.accept()[0]
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             ready.register(client, selectors.EVENT_READ, bytearray())
-        elif more := client.recv(1 << 18):
-            unread += more
-            client.sendall(b"".join(answer(unread)))
-        else:
+        elif not serve(client, unread):
             ready.unregister(client)
             client.close()
