@@ -86,3 +86,7 @@ func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
 func TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove(t *testing.T) {
 	newKeeper(t, "familys_late_flock").expectLost("criu-parts-a-mapping-from-its-descriptor")
 }
+
+func TestAnAreaThatWasCopiedAheadTakesInANewMapping(t *testing.T) {
+	newKeeper(t, "replaced_part").expectLost("inherited-area-takes-in-no-new-mapping")
+}

@@ -124,6 +124,7 @@ func TestEachKindIsCarriedInAContainer(t *testing.T) {
 		{"all-locked", root},
 		{"divided-area", root},
 		{"new-divided-areas", root},
+		{"replaced-part", root},
 		{"sleeping-threads", root},
 		{"tiles", nobody},
 		{"own-directory", root},

@@ -632,14 +632,28 @@ static int divided_areas(void) {
 	return count_still_divided() == 0;
 }
 
+static long network_namespace(void) {
+	struct stat namespace;
+	if (stat("/proc/self/ns/net", &namespace)) abort();
+	return namespace.st_ino;
+}
+
 static int new_divided_areas(void) {
 	pthread_t thread;
+	which_copy = network_namespace;
 	memset(map_at(0, 4 << 20, RW), 7, 4 << 20);
 	divide_some();
 	only(SIGUSR1);
 	if (pthread_create(&thread, 0, keep_dividing, 0)) return 0;
 	await_move();
 	return count_still_divided() == 0;
+}
+
+static int replaced_part(void) {
+	char *at = memset(map_at(0, 4 << 20, RW), 7, 4 << 20);
+	if (!takes_in_new_mapping(at)) return 0;
+	await_move();
+	return takes_in_new_mapping(at);
 }
 
 static int protection_keys(void) {
@@ -1224,6 +1238,7 @@ int main(int count, char **words) {
 	HABIT(reserved);
 	HABIT(divided_areas);
 	HABIT(new_divided_areas);
+	HABIT(replaced_part);
 	HABIT(protection_keys);
 	HABIT(tile_permission);
 	HABIT(ghosts);

@@ -351,6 +351,11 @@ static void new_divided_areas(void) {
 	FOR_EACH_QUESTION CHECK(count_still_divided() == 0);
 }
 
+static void replaced_part(void) {
+	char *at = memset(map_at(0, 4 << 20, RW), 7, 4 << 20);
+	FOR_EACH_QUESTION CHECK(takes_in_new_mapping(at));
+}
+
 static long now(void) {
 	struct timespec t;
 	clock_gettime(CLOCK_MONOTONIC, &t);
@@ -663,6 +668,7 @@ int main(int argc, char **argv) {
 	KIND(all_locked);
 	KIND(divided_area);
 	KIND(new_divided_areas);
+	KIND(replaced_part);
 	KIND(timed_waits);
 	KIND(blocked_transfers);
 	KIND(clock_reader);
