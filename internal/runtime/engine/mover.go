@@ -187,11 +187,24 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		if _, err := preface.Write(append([]byte(mark), line...)); err != nil {
 			return err
 		}
+		defer flushSoon(ctx)()
 	}
 	if err := m.Inner.PrepareCheckpoint(ctx, t, preface); err != nil {
 		return err
 	}
 	return m.quiesce(ctx, t, p.Note)
+}
+
+// flushSoon sends the parcel on its way, so that the target's runtime makes the containers while the inner mover checks the task.
+// The parcel's end would otherwise wait for that mover's first bytes.
+func flushSoon(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var flushing sync.WaitGroup
+	flushing.Go(func() { _ = mover.Flush(ctx) }) // It fails only with the move.
+	return func() {
+		cancel()
+		flushing.Wait()
+	}
 }
 
 func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[any], err error) {
