@@ -127,13 +127,22 @@ func engineFor(notStandby error) mover.Engine {
 // engineStream names the engine, beside the carriers' first copy. A move that may have a host of 0.6 lacks it.
 const engineStream = carrierPrefix + "engine"
 
+// An engineChoice is what that stream has.
+type engineChoice struct {
+	mover.Engine
+	// FirstRound is about how many bytes the standbys' first round has at least. Release 0.7 leaves it out, and ignores it.
+	FirstRound uint64 `json:"firstRound,omitempty"`
+}
+
 func (p *Pipeline) sendEngine(out *sender) error {
 	if p.cold || p.trees[0].oldTarget {
 		return nil
 	}
-	return out.stream(engineStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(p.engine) })
+	choice := engineChoice{Engine: p.engine}
+	if p.departures != nil {
+		choice.FirstRound = leastFirstRound(p.trees)
+	}
+	return out.stream(engineStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(choice) })
 }
 
-func (p *Pipeline) receiveEngine(from io.Reader) error {
-	return json.NewDecoder(from).Decode(&p.engine)
-}
+func (c *engineChoice) receive(from io.Reader) error { return json.NewDecoder(from).Decode(c) }

@@ -329,7 +329,8 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	limited.N = math.MaxInt64
 	ahead := func(c Carrier, from io.Reader) error { return c.ReceiveAhead(ctx, p.trees, from) }
 	streams, openings := p.carrierStreams(ahead), make([]opening, len(p.trees))
-	streams[engineStream] = p.receiveEngine
+	var choice engineChoice
+	streams[engineStream] = choice.receive
 	for i, tree := range p.trees {
 		streams[standbyStream(tree)] = keepIn(&openings[i].engine)
 		streams[surroundingsStream(tree)] = keepIn(&openings[i].surroundings)
@@ -337,6 +338,7 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 	if err := p.receive(head, streams); err != nil {
 		return err
 	}
+	p.engine = choice.Engine
 	if p.engine.Name != "" {
 		mover.UsesEngine(ctx, p.engine)
 	}
@@ -348,6 +350,8 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		p.urgency.findCgroups(p.workload, p.trees)
 		return p.receive(head, p.withMemory(p.carrierStreams(ahead)))
 	}
+	rounds, release := prefetch(head, prefetchLimit(choice.FirstRound))
+	defer release()
 	if err := p.launchStandbys(ctx, openings); err != nil {
 		return mover.Fallback(err)
 	}
@@ -363,7 +367,7 @@ func (p *Pipeline) PrepareRestore(ctx context.Context, t mover.Task, preface io.
 		}
 		return p.applyRules(t)
 	}
-	return p.receive(head, streams)
+	return p.receive(rounds, streams)
 }
 
 // readyRestore brings CRIU to the brink of each tree's restore.
