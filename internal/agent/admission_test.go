@@ -7,6 +7,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent/handoff"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/internal/wire"
 )
 
 const mib = 1 << 20
@@ -136,5 +138,36 @@ func TestArrivalsThatHangLetOthersIn(t *testing.T) {
 	c.run(11 * time.Second)
 	if !c.runsOn(hostB, 102) {
 		t.Error("the third task has not arrived")
+	}
+}
+
+func TestASourceTellsTheLeaderWhichTasksHaveLatelyBeenBusiest(t *testing.T) {
+	c := newCopiers(t)
+	for id := addr.ID(100); id < 104; id++ {
+		c.order(hostA, wire.Order{Op: wire.OpStart, Task: addr.Mapping{ID: id, Locator: hostA, Version: addr.Revision(id), Epoch: 1}, Kind: []byte("sized")})
+	}
+	busiestAfter := func(packets map[addr.ID]int) (busiest []addr.ID) {
+		for id, count := range packets {
+			for range count {
+				c.hosts[hostA].guests[id].port.Send(c.now, 999, []byte("x"))
+			}
+		}
+		c.run(time.Second)
+		c.outside = nil
+		c.inject(store, hostA, &wire.Orders{Incarnation: 5, First: c.hosts[hostA].orders + 1, Version: version.Latest})
+		c.run(time.Millisecond)
+		for _, e := range c.outside {
+			if room, is := e.m.(*wire.Room); is {
+				busiest = room.Busiest
+			}
+		}
+		return busiest
+	}
+	busiestAfter(nil)
+	if got := busiestAfter(map[addr.ID]int{100: 10, 101: 200, 102: 900}); !slices.Equal(got, []addr.ID{102, 101}) {
+		t.Errorf("the busiest are %d", got)
+	}
+	if got := busiestAfter(map[addr.ID]int{103: 300, 102: 200}); !slices.Equal(got, []addr.ID{103, 102}) {
+		t.Errorf("a second later, the busiest are %d", got)
 	}
 }

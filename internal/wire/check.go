@@ -258,6 +258,8 @@ type Room struct {
 	// Sent is all the bytes of state that the agent has delivered, and Copies are its open moves'.
 	Sent   uint64
 	Copies []Copy
+	// Busiest has the running tasks of that kind that have lately had many packets, those with the most first.
+	Busiest []addr.ID
 }
 
 // A Copy is how far a source has got with a move.
@@ -267,8 +269,8 @@ type Copy struct {
 	Rounds     uint32
 }
 
-// MaxCopies fit in a Room.
-const MaxCopies = 32
+// MaxCopies and MaxBusiest fit in a Room together.
+const MaxCopies, MaxBusiest = 32, 32
 
 // Type implements Message.
 func (*Room) Type() Type { return TypeRoom }
@@ -285,6 +287,7 @@ func (m *Room) code(c *coder) {
 			varint(c, &v.Left)
 			varint(c, &v.Rounds)
 		})
+		later(c, func() { list(c, &m.Busiest, u64) })
 	})
 }
 

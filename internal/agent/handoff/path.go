@@ -29,7 +29,7 @@ type Path interface {
 	Mute()
 }
 
-// A Slot is one task's place on the path. Remap and Close may come in any state, and the rest in this order:
+// A Slot is one task's place on the path. Remap, Packets and Close may come in any state, and the rest in this order:
 //
 //	[Restored] Run { Freeze [Keep] Frozen [Keep] Run } Freeze Frozen Release
 //
@@ -52,6 +52,8 @@ type Slot interface {
 	Release(target addr.Locator, move addr.Revision)
 	// Remap gives the task's newly committed mapping.
 	Remap(m addr.Mapping)
+	// Packets returns how many the task has sent and been given on this host.
+	Packets() uint64
 	// Close removes the slot.
 	Close()
 

@@ -29,6 +29,7 @@ type room struct {
 	told      addr.Locator // the leader that was sent that measurement
 	freed     time.Time    // when a task last left, or a reservation ended
 	poll      timer.Timer
+	ranking   ranking
 }
 
 // reserve has a move go on once it has the room, or give up.
@@ -99,7 +100,7 @@ func (k *Keeper) measure(now time.Time) {
 
 func (k *Keeper) tellRoom(now time.Time, free wire.Resources) {
 	r := &k.room
-	m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free}
+	m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free, Busiest: k.busiest(now)}
 	if k.describeCopies(m) {
 		k.timers.Advance(&r.poll, now.Add(roomReportEvery))
 	}

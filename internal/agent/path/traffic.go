@@ -39,6 +39,9 @@ func (t *slot) drop(why Drop) {
 // Dropped implements handoff.Slot.
 func (t *slot) Dropped() { t.traffic.Drops++ }
 
+// Packets implements handoff.Slot.
+func (t *slot) Packets() uint64 { return t.traffic.PacketsIn + t.traffic.PacketsOut }
+
 func (p *Path) reportTraffic(asker addr.Locator, q *wire.TrafficQuery) {
 	if q.Old { // the answer is far larger
 		return

@@ -230,10 +230,10 @@ func (r *drainer) keepDeadline(now time.Time) {
 		if r.drain.Deadline != 0 {
 			r.cancelArrivals(now, s.host)
 		}
-		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.Hurried) {
+		if r.roomOf(s.host) == nil || s.briefing.underWay() || (r.drain.Deadline == 0 && !s.Hurried) {
 			continue
 		}
-		tasks := r.m.TasksOn(s.host)
+		tasks := r.busiestFirst(s.host)
 		for _, task := range tasks {
 			if a := r.known(task); a.failed && now.Sub(a.at) >= recheckAfter { // or the task could never go cold
 				r.reassess(task)
@@ -272,6 +272,7 @@ func (r *drainer) cancelArrivals(now time.Time, h *state.Host) {
 
 func (r *drainer) hurry(s *source, task addr.ID, a *assessed) {
 	if mv := r.m.MoveOf(task); mv != nil && mv.Drain == r.drain.Key() && !mv.Cold() {
+		r.noteFlow(mv)
 		r.cancelMove(mv, state.DeadlineNear)
 	}
 	if s.Hurried = true; !a.hurried {

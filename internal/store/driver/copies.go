@@ -2,6 +2,7 @@ package driver
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -52,6 +53,32 @@ type hostCopies struct {
 	sentAt time.Time
 	copies []wire.Copy
 	speed  speed
+	// flowedAt has when each of the copies was last seen to have delivered more, with more yet to send.
+	flowedAt map[addr.Revision]time.Time
+}
+
+// flowLife outlasts one lost Room.
+const flowLife = 2500 * time.Millisecond
+
+// flows reports whether a move's target is taking its copy.
+func (h *hostCopies) flows(now time.Time, move addr.Revision) bool {
+	return now.Sub(h.flowedAt[move]) < flowLife
+}
+
+func (h *hostCopies) hearFlows(now time.Time, copies []wire.Copy) {
+	var flowedAt map[addr.Revision]time.Time // Most hosts have no copies.
+	if len(copies) > 0 {
+		flowedAt = make(map[addr.Revision]time.Time)
+	}
+	for _, c := range copies {
+		flowedAt[c.Move] = h.flowedAt[c.Move]
+		// A copy's first bytes prove nothing, since they only fill the target's buffers.
+		advanced := func(was wire.Copy) bool { return was.Move == c.Move && was.Sent > 0 && c.Sent > was.Sent }
+		if c.Left > 0 && slices.ContainsFunc(h.copies, advanced) {
+			flowedAt[c.Move] = now
+		}
+	}
+	h.flowedAt = flowedAt
 }
 
 // hearCopies takes a host's report, of which room has the last.
@@ -63,6 +90,7 @@ func (l *leader) hearCopies(now time.Time, h *state.Host, room *hostRoom, m *wir
 		r.count(now, m.Sent-room.sent, min(now.Sub(room.sentAt), time.Second))
 	}
 	room.speed.hear(now, m)
+	room.hearFlows(now, m.Copies)
 	room.sent, room.sentAt, room.copies = m.Sent, now, append(room.copies[:0], m.Copies...)
 }
 

@@ -205,6 +205,33 @@ func TestAColdMoveAvoidsTheHostAtWhichTimeRanOut(t *testing.T) {
 	}
 }
 
+func TestAColdMoveKeepsItsTargetOnlyIfTheLiveCopyStillFlowed(t *testing.T) {
+	for flowsFor, want := range map[time.Duration]string{time.Hour: "h1", 5 * time.Second: "h2"} {
+		r := newRig(t, 3, 1)
+		task := r.create(1, "h0")
+		r.create(1, "h2")
+		r.freeze = time.Hour
+		r.allowCold()
+		d, began := r.drain(state.StartDrain{Deadline: 20 * time.Second}), r.now
+		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
+		if want == "h1" {
+			r.create(5, "h1") // so that it is no longer the best host
+		}
+		r.run(100 * ms)
+		r.freeze = 0
+		for live := (wire.Copy{Move: r.m.MoveOf(task).ID, Left: 1 << 30}); r.m.Move(live.Move) != nil; r.run(time.Second) {
+			if r.now.Sub(began) < flowsFor {
+				live.Sent += 1 << 20
+			}
+			r.hearRoomOf(r.hosts[0], wire.Room{Incarnation: r.hosts[0].incarnation, Kind: []byte(kind), Copies: []wire.Copy{live}})
+		}
+		d.finish(1)
+		if to := r.m.Host(d.of(state.MoveStarted)[1].To).Name; to != want {
+			t.Errorf("after a copy to h1 that flowed for %v, the cold move went to %s", flowsFor, to)
+		}
+	}
+}
+
 func TestAllOfAHostsColdMovesRunSideBySide(t *testing.T) {
 	r := newRig(t, 3, 1)
 	r.freeze = 5 * time.Second

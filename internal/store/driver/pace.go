@@ -141,6 +141,7 @@ func (l *leader) logged(now time.Time, start *schedule.Start, o state.Outcome, e
 // hearSource takes a source's fresh report.
 func (r *drainer) hearSource(now time.Time, s *source, report *wire.Report) {
 	r.noteAnswer(now)
+	r.boundBriefing(now, s)
 	r.queue.Hear(now, s.Host, report.Queued, report.Applied == s.host.LastOrder())
 }
 

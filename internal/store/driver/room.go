@@ -24,6 +24,7 @@ type hostRoom struct {
 	promised    wire.Resources
 	// estimated says that free may be too low, since spendPromise has changed it after the host's last report.
 	estimated bool
+	busiest   []addr.ID // as in wire.Room
 	hostCopies
 }
 
@@ -51,15 +52,21 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 	if m.Old || h == nil || h.Incarnation != m.Incarnation {
 		return
 	}
-	if room := l.roomOf(h); room != nil {
-		room.free, room.estimated = m.Free, false
-		l.hearCopies(now, h, room, m)
-		return
+	room := l.roomOf(h)
+	isFirst := room == nil
+	if isFirst {
+		room = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), hostCopies: hostCopies{sent: m.Sent, sentAt: now}}
+		l.room[h.ID] = room
 	}
-	l.room[h.ID] = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), free: m.Free, hostCopies: hostCopies{sent: m.Sent, sentAt: now}}
-	l.hearCopies(now, h, l.room[h.ID], m)
-	if r := l.drains[h.MovedBy()]; r != nil { // a task that was left as unmovable may now turn out to move cold
-		r.replan(now, l.m.TasksOn(h))
+	room.free, room.estimated, room.busiest = m.Free, false, append(room.busiest[:0], m.Busiest...)
+	l.hearCopies(now, h, room, m)
+	if r := l.drains[h.MovedBy()]; r != nil && isFirst { // a task that was left as unmovable may now turn out to move cold
+		r.replan(now, l.busiestFirst(h))
+	}
+	for _, drain := range h.Drains() {
+		if r := l.drains[drain]; r != nil {
+			r.endBriefing(now, r.source(h.ID))
+		}
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// A failure or a silence gives a target fullMark. A move that only ran out of time may not have been its fault.
 	fullMark, halfMark = 2, 1
+	// If its copy was still flowing then, the target is known to be sound and in reach, which no untried host is.
+	soundMark = -1
 	// A target that has left a task's moves unanswered for reachTimeout no longer keeps that task from going cold.
 	reachTimeout = 30 * time.Second
 )
@@ -23,6 +25,8 @@ const (
 // unanswered is what one target has left of one task's moves.
 type unanswered struct {
 	marks int
+	// flowed says that the copy of the move that is being cancelled for the deadline was flowing.
+	flowed bool
 	// Every move there has met silence from silentSince to silentUntil. Both are zero if the last one did not.
 	silentSince, silentUntil time.Time
 }
@@ -33,20 +37,38 @@ func (r *drainer) noteUnanswered(now time.Time, mv state.ClosedMove) {
 	next := unanswered{marks: was.marks}
 	switch mv.Cause {
 	case state.TargetSilent:
-		next = unanswered{was.marks + fullMark, was.silentSince, now}
+		next = unanswered{marks: was.marks + fullMark, silentSince: was.silentSince, silentUntil: now}
 		if was.silentSince.IsZero() {
 			next.silentSince = now
 		}
 	case state.DeadlineNear:
 		next.marks += halfMark
+		if was.flowed {
+			next.marks = soundMark
+		}
 	}
-	if next.marks == 0 {
+	r.setUnanswered(task, mv.To, next)
+}
+
+// noteFlow comes as the deadline cancels a move, since its source may no longer list the copy by the time that the move closes.
+func (r *drainer) noteFlow(mv *state.Move) {
+	room := r.roomOf(r.m.Host(mv.From))
+	if room != nil && room.flows(r.now, mv.ID) {
+		u := r.unansweredAt[mv.Task.ID][mv.To]
+		u.flowed = true
+		r.setUnanswered(mv.Task.ID, mv.To, u)
+	}
+}
+
+func (r *drainer) setUnanswered(task addr.ID, to state.HostID, u unanswered) {
+	if u == (unanswered{}) {
+		delete(r.unansweredAt[task], to)
 		return
 	}
 	if r.unansweredAt[task] == nil {
 		r.unansweredAt[task] = make(map[state.HostID]unanswered)
 	}
-	r.unansweredAt[task][mv.To] = next
+	r.unansweredAt[task][to] = u
 }
 
 func (r *drainer) outOfReach(task addr.ID, to state.HostID) bool {
@@ -65,7 +87,11 @@ func (r *drainer) leastMarked(t state.DrainTask, search func(allowed func(*state
 			marks[id] += fullMark
 		}
 	}
-	for _, fewerThan := range slices.Compact(slices.Sorted(maps.Values(marks))) {
+	levels := slices.Sorted(maps.Values(marks))
+	if len(levels) > 0 && levels[0] == soundMark {
+		levels[0] = 0 // No host has fewer marks than the sound one, and the untried ones come after it.
+	}
+	for _, fewerThan := range slices.Compact(levels) {
 		if h := search(func(h *state.Host) bool { return marks[h.ID] < fewerThan }); h != nil {
 			return h
 		}

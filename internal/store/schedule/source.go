@@ -26,6 +26,9 @@ type Host struct {
 // NewHost returns a source. open gives the moves that are open off it, and whether it answers.
 func NewHost(id state.HostID, open func() (moves int, answers bool)) *Host {
 	h := &Host{id: id, credit: MovesPerHost, helping: MovesPerHost}
+	if moves, _ := open(); moves > 0 { // They are an earlier leader's, and only the source can say whether they are a queue.
+		h.credit, h.helping = 0, 0
+	}
 	h.Gate = Gate{limit: Source, room: func(time.Time) int { return h.roomWith(open()) }}
 	return h
 }
