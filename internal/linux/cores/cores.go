@@ -2,10 +2,12 @@
 package cores
 
 import (
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,15 +47,27 @@ func read() (all int, rest float64) {
 	if unix.SchedGetaffinity(unix.Getpid(), &allowed) != nil {
 		return runtime.NumCPU(), 0
 	}
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return allowed.Count(), 0
-	}
-	stat, _ := proc.Stat() // then it has no processors
-	for number, times := range stat.CPU {
-		if allowed.IsSet(int(number)) {
-			rest += times.Idle + times.Iowait
+	text, _ := os.ReadFile("/proc/stat") // then it has no processors
+	return allowed.Count(), idleTime(string(text), &allowed)
+}
+
+// idleTime returns the seconds for which some processors have been idle or waited for a disk, by the text of /proc/stat. A
+// drain asks 20 times a second on the agent's loop, where to parse all of that text took 2% of a core.
+func idleTime(stat string, among *unix.CPUSet) (seconds float64) {
+	const idleField, iowaitField, ticksPerSecond = 4, 5, 100
+	for line := range strings.Lines(stat) {
+		if !strings.HasPrefix(line, "cpu") { // Those lines come first.
+			break
+		}
+		fields := strings.Fields(line)
+		number, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")) // The first line has the sum, and no number.
+		if err != nil || !among.IsSet(number) || len(fields) <= iowaitField {
+			continue
+		}
+		for _, field := range []int{idleField, iowaitField} {
+			ticks, _ := strconv.ParseUint(fields[field], 10, 64) // or else it is zero
+			seconds += float64(ticks) / ticksPerSecond
 		}
 	}
-	return allowed.Count(), rest
+	return seconds
 }
