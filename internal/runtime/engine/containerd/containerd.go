@@ -19,6 +19,7 @@ import (
 	"github.com/containerd/containerd/v2/pkg/namespaces"
 	"github.com/containerd/errdefs"
 	"github.com/containerd/errdefs/pkg/errgrpc"
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/wait"
@@ -322,12 +323,7 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 			}
 		}
 		if n.Namespace != "" {
-			config, err := c.Spec(ctx)
-			if err := cmp.Or(err, runc.CheckConfig(config)); err != nil {
-				return err
-			}
-			runc.JoinNetwork(config, n.Namespace)
-			if err := c.Update(ctx, client.UpdateContainerOpts(client.WithSpec(config))); err != nil {
+			if err := joinNetwork(ctx, c, n.Namespace); err != nil {
 				return err
 			}
 		}
@@ -351,6 +347,19 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 		}
 		return task.CloseIO(ctx, client.WithStdinCloser)
 	})
+}
+
+// joinNetwork has a container's record name the network namespace at a path, as that of an arrival does already.
+func joinNetwork(ctx context.Context, c client.Container, path string) error {
+	config, err := c.Spec(ctx)
+	if err := cmp.Or(err, runc.CheckConfig(config)); err != nil {
+		return err
+	}
+	if joined := runc.Namespace(config, specs.NetworkNamespace); joined == nil || joined.Path == path {
+		return nil
+	}
+	runc.JoinNetwork(config, path)
+	return c.Update(ctx, client.UpdateContainerOpts(client.WithSpec(config)))
 }
 
 // newTask lets a shim finish starting though ctx ends. One that is cut short can keep its socket and never answer, and

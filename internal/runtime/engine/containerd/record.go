@@ -9,21 +9,21 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/containerd/containerd/api/services/tasks/v1"
 	"github.com/containerd/containerd/v2/client"
 	"github.com/containerd/containerd/v2/core/containers"
-	"github.com/containerd/containerd/v2/core/leases"
 	"github.com/containerd/containerd/v2/core/remotes/docker"
 	registries "github.com/containerd/containerd/v2/core/remotes/docker/config"
 	"github.com/containerd/containerd/v2/plugins"
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/containerd/typeurl/v2"
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"google.golang.org/protobuf/types/known/anypb"
 
 	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/runtime/runc"
 	"perch.example/perch/internal/runtime/transit"
 )
 
@@ -141,7 +141,8 @@ func (Engine) Prepare(ctx context.Context, n *transit.Note, text []byte) error {
 		return err
 	}
 	return connect(n, func(c *client.Client) error {
-		for _, r := range all {
+		for i, r := range all {
+			n.Containers[i].Layer = r.Snapshotter != ""
 			if _, err := c.ContainerService().Get(ctx, r.ID); err == nil {
 				return fmt.Errorf("the target already has a container %s", r.ID)
 			} else if !errdefs.IsNotFound(err) {
@@ -203,42 +204,56 @@ func (r record) syncImage(ctx context.Context, c *client.Client) error {
 	return err
 }
 
-// Import implements engine.Engine.
-func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save func() error) error {
+// Import implements engine.Engine. It changes nothing of the note, which Prepare has completed.
+func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, _ func() error) error {
 	all, err := decode(n, text)
 	if err != nil {
 		return err
 	}
 	if err := connect(n, func(c *client.Client) error {
-		// Once the lease ends, containerd removes a snapshot that no container has.
-		ctx, release, err := c.WithLease(ctx, leases.WithRandomID(), leases.WithExpiration(time.Minute))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = release(ctx) }() // or it expires
-		for i, r := range all {
-			n.Containers[i].Layer = r.Snapshotter != ""
-			if err := r.create(ctx, c, n.Token); err != nil {
+		for _, r := range all {
+			if err := r.create(ctx, c, n); err != nil {
 				return fmt.Errorf("create container %s: %w", r.ID, err)
 			}
 		}
-		return save()
+		return nil
 	}); err != nil {
 		return err
 	}
 	return e.Start(ctx, n)
 }
 
-func (r record) create(ctx context.Context, c *client.Client, token string) error {
+// create makes as few changes as it can, since containerd waits for its disk after each. The container comes before its
+// snapshot, which would otherwise need a lease, and it names its network namespace from the start.
+func (r record) create(ctx context.Context, c *client.Client, n *transit.Note) (err error) {
 	info := r.info()
-	info.Labels[transit.Label] = token
+	info.Labels[transit.Label] = n.Token
 	holdPolicy(info.Labels)
-	if r.Snapshotter != "" {
-		info.SnapshotKey = r.ID + "-" + token
-		if _, err := c.SnapshotService(r.Snapshotter).Prepare(ctx, info.SnapshotKey, r.Parent); err != nil {
-			return err
-		}
+	if info.Spec, err = r.configIn(n.Namespace); err != nil {
+		return err
 	}
-	_, err := c.ContainerService().Create(ctx, info)
-	return err
+	if r.Snapshotter != "" {
+		info.SnapshotKey = r.ID + "-" + n.Token
+	}
+	if _, err := c.ContainerService().Create(ctx, info); err != nil || r.Snapshotter == "" {
+		return err
+	}
+	if _, err := c.SnapshotService(r.Snapshotter).Prepare(ctx, info.SnapshotKey, r.Parent); err != nil {
+		// Remove deletes a container only after its snapshot, which a snapshotter that has failed might never allow.
+		return errors.Join(err, c.ContainerService().Delete(ctx, r.ID))
+	}
+	return nil
+}
+
+// configIn returns the container's configuration, with the network namespace at a path.
+func (r record) configIn(network string) (typeurl.Any, error) {
+	config := new(specs.Spec)
+	if err := json.Unmarshal(r.Config.GetValue(), config); err != nil {
+		return nil, err
+	}
+	if err := runc.CheckConfig(config); err != nil {
+		return nil, err
+	}
+	runc.JoinNetwork(config, network)
+	return typeurl.MarshalAny(config)
 }
