@@ -191,6 +191,7 @@ type arrivingContainer struct {
 	container *Container
 	*member
 	surroundings *surroundingsWriter
+	state        *runc.State // as of its creation
 	imposeQuota  func() error
 }
 
@@ -235,11 +236,10 @@ func (a *arrivingContainer) create(id standby.Identity) error {
 	if err := errors.Join(err, a.writeBundle()); err != nil { // which its next move reads
 		return err
 	}
-	state, err := a.runtime.ReadState(a.ID)
-	if err != nil {
+	if a.state, err = a.runtime.ReadState(a.ID); err != nil {
 		return err
 	}
-	if a.freezer, err = newFreezer(state.FreezerDir()); err != nil {
+	if a.freezer, err = newFreezer(a.state.FreezerDir()); err != nil {
 		return err
 	}
 	a.imposeQuota, err = liftQuota(a.runtime.CgroupPath(a.Config))
@@ -253,6 +253,18 @@ func (a *arrivingContainer) catchExec() error {
 	if err != nil {
 		return err
 	}
+	finish, err := a.state.Release()
+	if errors.Is(err, runc.ErrNoShortcut) {
+		return a.startByRunc(first)
+	}
+	if err != nil {
+		return err
+	}
+	uncaught := first.AwaitExec()
+	return errors.Join(uncaught, finish())
+}
+
+func (a *arrivingContainer) startByRunc(first trace.Thread) error {
 	started := make(chan error, 1)
 	go func() {
 		err := a.runtime.Client().Start(context.Background(), a.ID)

@@ -168,11 +168,12 @@ func (r Runtime) Delete(ctx context.Context, id string) error {
 }
 
 // Doom sends SIGKILL to every process of a container that is paused. runc kills only the first before it thaws them, so
-// the others would run until that had ended.
+// the others would run until that had ended. A Delete must follow.
 func (r Runtime) Doom(ctx context.Context, id string) error {
 	if state, err := r.State(ctx, id); err != nil || state.Status != "paused" {
 		return ctx.Err() // it may have gone
 	}
+	saved, status := r.readStatus(id)
 	pids, err := r.processes(ctx, id)
 	for _, pid := range pids {
 		if pid > 0 {
@@ -182,7 +183,13 @@ func (r Runtime) Doom(ctx context.Context, id string) error {
 	if err != nil && strings.Contains(err.Error(), "does not exist") { // its runtime has just removed it
 		return nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if status == "paused" && slices.Contains(pids, saved.Pid) {
+		saved.thawDoomed()
+	}
+	return nil
 }
 
 // Restoring runs f, which calls runc to restore, in a network namespace and with mounts of its own. runc binds the
@@ -257,8 +264,6 @@ func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace t
 	if err := unix.PidfdSendSignal(process, sig, nil, 0); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotRunning, err)
 	}
-	for deadline, err := time.Now().Add(grace), error(unix.EINTR); errors.Is(err, unix.EINTR); {
-		_, err = unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, max(0, int(time.Until(deadline).Milliseconds())))
-	}
+	awaitEnd(process, grace)
 	return nil
 }

@@ -65,14 +65,11 @@ func (r Runtime) readStatus(id string) (saved savedState, status string) {
 	if err != nil || json.Unmarshal(text, &saved) != nil || saved.freezer() == "" || !saved.lives() {
 		return saved, ""
 	}
-	if _, err := os.Lstat(filepath.Join(r.StateDir(id), "exec.fifo")); !errors.Is(err, fs.ErrNotExist) { // it has yet to be started
+	if _, err := os.Lstat(filepath.Join(r.StateDir(id), execPipeName)); !errors.Is(err, fs.ErrNotExist) { // it has yet to be started
 		return saved, ""
 	}
-	control := "freezer.state"
-	if saved.Cgroups["freezer"] == "" {
-		control = "cgroup.freeze"
-	}
-	text, _ = os.ReadFile(filepath.Join(saved.freezer(), control)) // or else it matches neither
+	control, _ := saved.freezerControl()
+	text, _ = os.ReadFile(control) // or else it matches neither
 	switch string(bytes.TrimSpace(text)) {
 	case "THAWED", "0":
 		return saved, "running"
@@ -88,6 +85,14 @@ func (s savedState) freezer() string {
 		return s.Cgroups["freezer"]
 	}
 	return cmp.Or(s.Cgroups[""], s.Cgroups["freezer"])
+}
+
+// freezerControl returns the path of the file by which runc pauses the container, and the word that resumes it.
+func (s savedState) freezerControl() (path, thawed string) {
+	if s.Cgroups["freezer"] == "" {
+		return filepath.Join(s.freezer(), "cgroup.freeze"), "0"
+	}
+	return filepath.Join(s.freezer(), "freezer.state"), "THAWED"
 }
 
 // lives reports whether the container's first process does, and not another with its id.
