@@ -371,6 +371,5 @@ Their limits, timing, workloads and seeds are unchanged. With four cores of its 
 `audit:sockets` failed in one of three runs of CI, at 7dd638ab. An outside client's request took 3.57 s, and its reply counted as a second violation. Five more were late in the same second, and were excused because the machine was starved.
 The request was its connection's first segment. It was sent 0.4 s before one of two gateways was killed, while a host and a router were being starved, and arrived at about the time of TCP's fourth timeout.
 
-That fits the open bug `first-request-outwaits-an-outage-at-two-gateways`, which the fix for repeated requests brought: a gateway that has a rival leaves a first segment to the client's timer. The record has no packets, so this is not proved.
-The fix stays, since a request that arrives twice is worse than a wait, and the audit is unchanged. **So CI can fail again in this way.** Three of the excused were outside servers' first replies, which that bug does not explain.
-One cure to try: let a gateway send a first segment again while it is younger than the client's least timeout, when no copy can have gone another way.
+We first blamed a gateway that had given up a first segment. A capture showed [the cause](bugs/gateways-death-after-a-slow-handshake.md): the outsider had measured a slow handshake, and the dying gateway's device lost its only copy.
+Release 0.7 waits as long, and no cure was found. The audit is unchanged, **so CI can fail again in this way** on a machine that is nearly starved.

@@ -1,16 +1,15 @@
 package agent
 
 import (
-	"fmt"
-	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 // A listener that sent a SYN cookie would reset the connection.
@@ -45,43 +44,34 @@ func (r *rig) overtook(at addr.Mapping) bool {
 	return came && !strings.Contains(before, "opening")
 }
 
-// asGateway has the peer play a gateway, of which the routers know so many.
-func asGateway(t *testing.T, gateways int) *rig {
-	r, all := trustingRig(t), []netip.Prefix{netip.MustParsePrefix("::/0")}
-	list := []wire.Gateway{{At: hostC, Tasks: []addr.ID{peer.ID}, Prefixes: all}, {At: hostB, Tasks: []addr.ID{third.ID}, Prefixes: all}}
-	r.inject(router1, hostC, &wire.Gateways{List: list[:gateways]})
-	return r
-}
+var inwardHeader = string([]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward), wire.OutsideHeader - 1: 0})
 
 func (r *rig) sayInward(port uint16, seq, ack uint32, text string) {
-	header := [wire.OutsideHeader]byte{4: wire.OutsideMark, 6: tcp, 7: byte(wire.Inward)}
-	r.say(string(header[:]) + tcpSegment(port, flagACK, seq, ack, text))
+	r.say(inwardHeader + tcpSegment(port, flagACK, seq, ack, text))
 }
 
 func TestAnOutsidersOpeningIsNeverOvertaken(t *testing.T) {
-	for gateways := 1; gateways <= 2; gateways++ {
-		for _, outage := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Second} {
-			for _, others := range []bool{false, true} {
-				r := asGateway(t, gateways)
-				r.cutOff(hostC)
-				r.sayInward(7, 1000, 1, "opening")
-				r.sayInward(7, 1007, 1, "body")
-				if r.run(outage); others {
-					r.sayInward(8, 1000, 1, "another")
-				}
-				r.cutOff(0)
-				if r.run(2 * time.Second); r.overtook(mover) || gateways == 1 && r.heard(mover, "body") == 0 {
-					t.Errorf("%d gateways, outage %v, others %v: the opening came %d times and the body %d, first: %v",
-						gateways, outage, others, r.heard(mover, "opening"), r.heard(mover, "body"), r.overtook(mover))
-				}
+	for _, outage := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Second} {
+		for _, others := range []bool{false, true} {
+			r := trustingRig(t)
+			r.cutOff(hostC)
+			r.sayInward(7, 1000, 1, "opening")
+			r.sayInward(7, 1007, 1, "body")
+			if r.run(outage); others {
+				r.sayInward(8, 1000, 1, "another")
+			}
+			r.cutOff(0)
+			if r.run(2 * time.Second); r.overtook(mover) || r.heard(mover, "body") == 0 {
+				t.Errorf("outage %v, others %v: the opening came %d times and the body %d, first: %v",
+					outage, others, r.heard(mover, "opening"), r.heard(mover, "body"), r.overtook(mover))
 			}
 		}
 	}
 }
 
 // The answer left by another of the gateway's tasks, and the connection may have closed since.
-func TestASoleGatewayGivesUpAnOpeningThatWasAnswered(t *testing.T) {
-	r := asGateway(t, 1)
+func TestAGatewayGivesUpAnOpeningThatWasAnswered(t *testing.T) {
+	r := trustingRig(t)
 	r.cutOff(hostC)
 	r.sayInward(7, 1000, 1, "opening")
 	r.sayInward(7, 1007, 50, "")
@@ -92,16 +82,48 @@ func TestASoleGatewayGivesUpAnOpeningThatWasAnswered(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoGatewaysResendsAnOpeningAfterAnOutage(t *testing.T) {
-	r := asGateway(t, 2)
+// Only the task's agent can tell whether the connection has finished through another gateway.
+func TestAGatewayMarksAnOpeningThatItResendsAfterAnOutage(t *testing.T) {
+	r := trustingRig(t)
+	var marked []bool
+	r.hosts[hostA].guests[mover.ID].deliver = func(_ addr.ID, payload []byte) { marked = append(marked, wire.IsLateOpening(payload)) }
 	r.cutOff(hostC)
 	r.sayInward(7, 1000, 1, "opening")
+	r.sayInward(7, 1007, 1, "body")
 	r.run(5 * time.Second)
 	r.cutOff(0)
 	r.run(2 * time.Second)
-	var symptom error
-	if times := r.heard(mover, "opening"); times != 1 {
-		symptom = fmt.Errorf("it came %d times", times)
+	if !slices.Equal(marked, []bool{true, false}) {
+		t.Errorf("the segments that came had the marks %v", marked)
 	}
-	known.Fails(t, "first-request-outwaits-an-outage-at-two-gateways", symptom)
+}
+
+// The task's agent would take the connection to be opening, and deliver a late first segment.
+func TestAGatewayResendsNoSYNOnceItsClientHasTheAnswer(t *testing.T) {
+	r := trustingRig(t)
+	r.cutOff(hostC)
+	r.say(inwardHeader + tcpSegment(7, flagSYN, 1000, 0, ""))
+	r.sayInward(7, 1001, 1, "opening")
+	r.run(5 * time.Second)
+	r.hosts[hostA].guests[mover.ID].deliver = func(_ addr.ID, payload []byte) {
+		if wire.IsSYN(payload) {
+			t.Error("the SYN came")
+		}
+	}
+	r.cutOff(0)
+	r.run(3 * time.Second)
+}
+
+// An agent of release 0.7 would deliver it whatever had become of its connection.
+func TestAGatewayGivesUpALateOpeningUntilTheUpgradeIsFinished(t *testing.T) {
+	r := newRigAt(t, version.V7)
+	r.cutOff(hostC)
+	r.sayInward(7, 1000, 1, "opening")
+	r.sayInward(7, 1007, 1, "body")
+	r.run(5 * time.Second)
+	r.cutOff(0)
+	r.run(3 * time.Second)
+	if came := r.heard(mover, "opening") + r.heard(mover, "body"); came > 0 {
+		t.Errorf("%d segments came", came)
+	}
 }

@@ -49,6 +49,9 @@ func JoinTCP(earlier, later []byte, room int) (joined []byte, ok bool) {
 	if !plainA || !plainB || first != second || earlier[classAt] != later[classAt] {
 		return nil, false
 	}
+	if IsLateOpening(earlier) || IsLateOpening(later) { // the mark is for one segment's data
+		return nil, false
+	}
 	offset, progress := b.seq-a.seq, int32(b.ack-a.ack)
 	// A segment without data that acknowledges nothing new is a signal: a duplicate acknowledgement, or a probe.
 	if offset > uint32(len(a.data)) || progress < 0 || progress == 0 && len(b.data) == 0 {

@@ -24,8 +24,9 @@ type connection struct {
 	first   uint32 // the sequence number of the first segment that was kept
 	ended   bool   // it is no longer in slot.connections
 
-	heard    uint32 // an outside client's latest acknowledgement
-	hasHeard bool
+	firstIsSYN bool   // and without ACK, so it is a client's
+	heard      uint32 // an outside client's latest acknowledgement
+	hasHeard   bool
 }
 
 var connectionPool = sync.Pool{New: func() any { return new(connection) }}
@@ -69,7 +70,7 @@ func (c *packet) joinConnection(p *peer) {
 	}
 	if conn == nil {
 		conn = connectionPool.Get().(*connection)
-		*conn = connection{slot: t, key: key, acked: h.Seq, first: h.Seq}
+		*conn = connection{slot: t, key: key, acked: h.Seq, first: h.Seq, firstIsSYN: h.Has(segment.SYN) && !h.Has(segment.ACK)}
 		*t.connections.Add(key) = conn
 	}
 	if segment.Before(h.Seq, conn.acked) { // the socket repeats itself, and knows best what it lacks an answer for

@@ -5,6 +5,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/segment"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -16,7 +17,8 @@ import (
 // receipt. Its origin sends it again if it has not been acknowledged. That copy passes however long it waits, or a gateway with
 // a long queue would open no connection.
 //
-// Inward, it keeps them through an outage, and leaves to the client's timer those of a connection that may have gone another way.
+// Inward, it keeps them through an outage. It cannot know whether the connection has gone another way meanwhile, so it marks
+// the late copy of a first segment, and the task's agent decides.
 
 const (
 	// divertedAfter is about the least time for which an origin waits before it tries another gateway.
@@ -96,10 +98,15 @@ func (t *slot) noteProgress(to addr.ID, payload []byte) {
 	}
 	if conn := t.connections.Get(keyOf(to, false, payload, h.From, h.To)); conn != nil {
 		conn.heard, conn.hasHeard = h.Ack, true
+		// The handshake is over. A late copy of the SYN would make a finished connection look as if it were opening.
+		if conn.firstIsSYN && conn.acked == conn.first && !h.Has(segment.SYN) {
+			conn.acked++
+		}
 	}
 }
 
-// givesUpOpening reports whether an Inward packet is a first segment that must not go under a new number.
+// givesUpOpening comes before an Inward packet goes under a new number. It reports whether the packet is a first segment that
+// must not go at all, and marks any other first segment as late.
 func (p *peer) givesUpOpening(c *packet) bool {
 	if !p.opens(c.payload) {
 		return false
@@ -108,11 +115,12 @@ func (p *peer) givesUpOpening(c *packet) bool {
 	if h, _ := wire.TCPHeaderOf(c.payload); conn.hasHeard && segment.Before(h.Ack, conn.heard) {
 		return true // the server has had a socket, so later segments are safe
 	}
-	if p.slot.lane.path.routes.Gateways.Alone() {
-		return false
+	if p.slot.lane.path.keeper.Version() < version.V8 { // the task's agent may not know the mark
+		conn.end()
+		return true
 	}
-	conn.end()
-	return true
+	wire.MarkLateOpening(c.payload)
+	return false
 }
 
 // leader returns the index of an outside client's first segment that the packet at i must not overtake, or else i.

@@ -28,12 +28,10 @@ const (
 	shunFor = 3 * time.Second
 	// A gateway keeps its prefixes until goneAfter answers in a row have left it out, and a survey has too.
 	goneAfter = 2
-	// aloneAfter is how long a gateway keeps a segment, of which another may have carried a copy.
-	aloneAfter = 2 * time.Minute
 )
 
 // Gateways is what a host knows of them. It learns only when asked to choose, so an idle host has no timer.
-// Choose, Shun, Echoed, Silent and Alone may run in parallel.
+// Choose, Shun, Echoed and Silent may run in parallel.
 type Gateways struct {
 	table    *Table
 	began    time.Time
@@ -207,13 +205,6 @@ func (g *Gateways) receive(now time.Time, from addr.Locator, m *wire.Gateways) {
 // Serves reports whether this host is a gateway for a tenant.
 func (g *Gateways) Serves(tenant wire.Tenant) bool { return g.own.At != 0 && g.own.Served.Has(tenant) }
 
-// Alone reports whether the routers, when they last answered this gateway, had long heard no other.
-func (g *Gateways) Alone() bool {
-	return !g.answered.IsZero() && !slices.ContainsFunc(g.known, func(k *gateway) bool {
-		return k.At != g.table.cfg.Self && g.answered.Sub(k.listed) < aloneAfter
-	})
-}
-
 // Announce makes this host a gateway, for as long as it runs. It keeps the slices.
 func (g *Gateways) Announce(now time.Time, tasks []addr.ID, prefixes []netip.Prefix, served wire.Served) {
 	t := g.table
@@ -221,9 +212,6 @@ func (g *Gateways) Announce(now time.Time, tasks []addr.ID, prefixes []netip.Pre
 	g.announce.Fire = func(now time.Time) {
 		for _, router := range t.Routers.All() {
 			t.cfg.Sender.Send(router, &g.own)
-		}
-		if now.Sub(g.answered) >= refreshEvery { // for Alone
-			g.ask(now, t.cfg.Sender)
 		}
 		t.timers.Set(&g.announce, now.Add(announceEvery))
 	}

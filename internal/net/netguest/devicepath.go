@@ -221,17 +221,27 @@ func (d *device) deliver(now time.Time, from addr.ID, payload []byte) {
 	b.writeOut()
 	b.writing = d
 	b.out.begin(from, d.ID, payload, d.joinsUDP)
+	if wire.IsLateOpening(payload) {
+		b.writeIf(d.tap.ReceivedLateOpening)
+		return
+	}
 	d.port.Timers().Advance(&b.flush, now)
 }
 
 func (b *buffers) writeOut() {
 	if d := b.writing; d != nil {
-		_, packet := b.out.finish()
-		b.writing = nil
-		d.given++
-		if d.tap.received(packet) {
-			d.give(&b.out.frame, len(packet))
-		}
+		b.writeIf(d.tap.received)
+	}
+}
+
+// writeIf ends the write that has begun, and gives its packet to the kernel if the tap admits it.
+func (b *buffers) writeIf(admits func(packet []byte) bool) {
+	d := b.writing
+	_, packet := b.out.finish()
+	b.writing = nil
+	d.given++
+	if admits(packet) {
+		d.give(&b.out.frame, len(packet))
 	}
 }
 

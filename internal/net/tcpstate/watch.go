@@ -58,6 +58,8 @@ type following struct {
 	opening     map[flow]*opening
 	openingSize int
 	gate        gate
+	// vetting has the segments of connections whose late first segment awaits a lookup. That segment comes first.
+	vetting map[flow][]segment.Segment
 	// connecting has the handshakes that began on another machine, whose clock the answer may echo.
 	connecting map[flow]bool
 
@@ -102,7 +104,7 @@ func (w *Watch) Attach(k Kernel) {
 }
 
 func (w *Watch) unlock() {
-	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.resumed)+len(w.silent)+len(w.rousing)+len(w.shut) > 0)
+	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.resumed)+len(w.silent)+len(w.rousing)+len(w.shut)+len(w.vetting) > 0)
 	w.mu.Unlock()
 }
 
@@ -116,6 +118,14 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	f := flowOf(s.To(), s.From())
 	w.mu.Lock()
 	defer w.unlock()
+	if w.queuesForVetting(f, s) {
+		return false
+	}
+	return w.receive(f, s)
+}
+
+// receive is Received for a caller that holds the lock.
+func (w *Watch) receive(f flow, s segment.Segment) (deliver bool) {
 	if w.isSilent(f.peer) {
 		delete(w.silent, f.peer)
 		w.noteResumed(f.peer)
