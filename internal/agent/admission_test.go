@@ -71,7 +71,8 @@ func TestPreparationsTakeOnlyTheCoresAndTheLinkThatAreFree(t *testing.T) {
 		want int
 	}{
 		{idle: 0, size: mib, want: 2},
-		{idle: 15, size: mib, want: 2},
+		{idle: 7, size: mib, want: 2},
+		{idle: 15, size: mib, want: 4},
 		{idle: 20, size: mib, want: 8},
 		{idle: 20, size: 200 * mib, want: 3},
 	} {
@@ -164,7 +165,7 @@ func TestASourceTellsTheLeaderWhichTasksHaveLatelyBeenBusiest(t *testing.T) {
 		return busiest
 	}
 	busiestAfter(nil)
-	if got := busiestAfter(map[addr.ID]int{100: 10, 101: 200, 102: 900}); !slices.Equal(got, []addr.ID{102, 101}) {
+	if got := busiestAfter(map[addr.ID]int{100: 5, 101: 200, 102: 900}); !slices.Equal(got, []addr.ID{102, 101}) {
 		t.Errorf("the busiest are %d", got)
 	}
 	if got := busiestAfter(map[addr.ID]int{103: 300, 102: 200}); !slices.Equal(got, []addr.ID{103, 102}) {

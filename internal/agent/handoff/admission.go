@@ -30,8 +30,10 @@ const (
 	coresPerFreeze, mostFreezes = 4, 2
 	// fewestPreparations are let in however busy the host is, so that one's waits overlap the other's work.
 	fewestPreparations, mostPreparations = 2, 8
-	// Further ones need one part in spareShare of the cores to be idle. Past half, most machines' cores share their hardware.
-	spareShare = 2
+	// A preparation computes for only a fifth of its time, and otherwise waits for its target or the link. So up to
+	// steadyPreparations need only a quarter of the cores to be idle. Further ones need half, past which most machines' cores share
+	// their hardware.
+	steadyPreparations = 4
 	// copiesAhead bounds what the small preparations have yet to send. More would only share the link, and so grow stale.
 	copiesAhead uint64 = 2 * largeCopy
 	// An arrival counts against its target's cores for arrivalCounts at most. One that takes longer waits for something else,
@@ -69,10 +71,21 @@ func (k *Keeper) preparationLimit(now time.Time, mv *move) int {
 		return 0
 	}
 	q := &k.turns
-	cores, open := k.cores(now), q.preparing.Open()
-	coresAreFree := cores.Idle >= max(1, float64(cores.All)/float64(spareShare)) && now.Sub(q.lastPreparation) >= CoresPeriod
-	if coresAreFree && k.unsentAhead() < copiesAhead {
-		return min(max(open+1, fewestPreparations), mostPreparations)
+	most := k.cores(now).mostPreparations()
+	if now.Sub(q.lastPreparation) < CoresPeriod || k.unsentAhead() >= copiesAhead {
+		return fewestPreparations
+	}
+	return min(max(q.preparing.Open()+1, fewestPreparations), most)
+}
+
+func (c Cores) mostPreparations() int {
+	switch share := c.Idle / float64(c.All); {
+	case c.Idle < 1:
+		return fewestPreparations
+	case share >= 0.5:
+		return mostPreparations
+	case share >= 0.25:
+		return steadyPreparations
 	}
 	return fewestPreparations
 }

@@ -16,8 +16,9 @@ import (
 const (
 	// trafficPeriod is the least time over which packets are counted.
 	trafficPeriod = time.Second
-	// busyRate is in packets a second. Fewer cost a host less than a hundredth of a core.
-	busyRate = 100
+	// busyRate is in packets a second. It is low, since neighbouring addresses tend to run the same program, and ranking most tasks
+	// also spreads those that are dear to move over the drain.
+	busyRate = 10
 )
 
 // A ranking has the tasks that were busy in the period that ended at countedAt, with the busiest first.
