@@ -35,6 +35,8 @@ const (
 	clientPatience, clientPoll = 5 * time.Second, 50 * time.Millisecond
 	// clientGrace is how long one may take to begin.
 	clientGrace = 100 * time.Millisecond
+	// reapTimeout is how long a starved shim may take to notice that its container has ended.
+	reapTimeout = 2 * time.Second
 	// shimGrace is how long the start of a shim may go on after its move has aborted.
 	shimGrace = 5 * time.Second
 	// restartLabel has containerd start a container by itself. While one arrives, or is stopped for a move, it goes by heldRestartLabel.
@@ -221,7 +223,7 @@ func deleteAll(ctx context.Context, n *transit.Note) error {
 	return each(ctx, n, func(c client.Container, _ map[string]string) error {
 		task, err := c.Task(ctx, nil)
 		if err == nil {
-			_, err = task.Delete(ctx, client.WithProcessKill)
+			err = deleteEnded(ctx, task)
 		}
 		if errdefs.IsNotFound(err) { // a call that was cut short may have left a shim with no task, which keeps the id taken
 			err = connect(n, func(daemon *client.Client) error {
@@ -234,6 +236,24 @@ func deleteAll(ctx context.Context, n *transit.Note) error {
 		}
 		return errors.Join(os.RemoveAll(terminalDir(n, c.ID())), ignoreMissing(c.Delete(ctx, client.WithSnapshotCleanup)))
 	})
+}
+
+// deleteEnded deletes a task whose processes should have been killed already. It first gives the shim time to collect them.
+// Another kill would start perch-runc and runc, and the gate would refuse it for as long as the first process is a zombie.
+func deleteEnded(ctx context.Context, task client.Task) error {
+	waiting, cancel := context.WithTimeout(ctx, reapTimeout)
+	defer cancel()
+	exited, err := task.Wait(waiting)
+	if err != nil {
+		return err
+	}
+	if status := <-exited; status.Error() == nil {
+		if _, err := task.Delete(ctx); !errdefs.IsFailedPrecondition(err) {
+			return err
+		}
+	}
+	_, err = task.Delete(ctx, client.WithProcessKill)
+	return err
 }
 
 // Stop implements engine.Engine.
