@@ -10,8 +10,9 @@ import (
 // every obstacle a third time, and the target counts the room that the copy really takes. So among many moves, one that
 // follows a survey closely goes by that. It saves a tenth of a small move's processor time: see journal/resident-mover.md.
 
-// surveyLasts is about as long as a move may wait between its own assessment and its copy anyway.
-const surveyLasts = 20 * time.Second
+// surveyLasts is as long as a move may wait for room between its own assessment and its copy anyway. A drain checks a task up
+// to half its own length before the move, and a slow source is the last that can afford to check twice.
+const surveyLasts = roomPatience
 
 // A survey is what the leader was last told of a task, if that had no obstacle.
 type survey struct {

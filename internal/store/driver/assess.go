@@ -74,16 +74,26 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 	}
 	a.at = time.Time{}
 	r.unanswered++
-	r.Check(r.now, on.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, err error) {
+	r.checkInTurn(awaitedCheck{task, a}, r.source(on.ID))
+	return nil
+}
+
+// ask checks a task whose assessment is awaited, and offers the task when its host has answered.
+func (r *drainer) ask(now time.Time, c awaitedCheck, s *source) {
+	task, a := c.task, c.assessed
+	s.lookahead.underWay++
+	r.Check(now, s.host.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, err error) {
 		a.Assessment, a.at, a.failed = reply.Assessment, now, err != nil || reply.Assessment.Failed
 		r.inOrder = r.inOrder || a.Size.Bytes() > schedule.LargeTask
-		if r.unanswered--; !r.ended {
-			a.hurried = r.outOfTime(now, r.source(on.ID), a)
+		r.unanswered--
+		s.lookahead.underWay--
+		if !r.ended {
+			a.hurried = r.outOfTime(now, s, a)
 			r.offer(task)
+			r.lookAhead(now, s)
 			r.queue.Kick(now)
 		}
 	})
-	return nil
 }
 
 // askWhoMeasures saves a new leader the wait for the roll call.
@@ -229,6 +239,7 @@ func (r *drainer) keepDeadline(now time.Time) {
 	for _, s := range r.emptying() {
 		if r.drain.Deadline != 0 {
 			r.cancelArrivals(now, s.host)
+			r.lookAhead(now, s)
 		}
 		if r.roomOf(s.host) == nil || s.briefing.underWay() || (r.drain.Deadline == 0 && !s.Hurried) {
 			continue

@@ -121,6 +121,7 @@ func (r *drainer) findProgress(now time.Time) DrainProgress {
 		if room == nil {
 			continue
 		}
+		p.Left += r.uncheckedBytes(s)
 		for _, task := range r.m.TasksOn(s.host) {
 			c := r.copyOf(room, task)
 			if p.Left += c.Left; c.Sent > 0 && len(p.Copies) < listedCopies {

@@ -76,7 +76,7 @@
 //     task goes next to a host that has not failed it, and after two such failures to one that already runs tasks.
 //     No host gets more than three tries.
 //   - room and cold moves: The leader asks each source for its tasks' sizes and obstacles, and decides from those and
-//     from hosts' room where each goes, and whether live or cold. See assess.go.
+//     from hosts' room where each goes, and whether live or cold. See assess.go, and lookahead.go for when it asks.
 //   - giving up: At an obstacle, or after 2 freezes that reached their limit, 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
 //     the drain is resumed or the task is planned anew.
 //   - a hung host: One that has not answered for 1 s delays only its own tasks. While other hosts of the drain

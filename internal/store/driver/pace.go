@@ -121,6 +121,7 @@ func (r *drainer) Begin(now time.Time, start *schedule.Start) bool {
 		case o.Status != state.Open: // a pause, or a change of the plan or the target, got in first
 			r.offer(task)
 		}
+		r.lookAheadOfStart(now, r.source(on.ID))
 		r.queue.Kick(now)
 	})
 	return true
