@@ -306,6 +306,27 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-cancel}
 spec: {policyName: perch-cancel, validationActions: [Deny]}
 ---
+# A second hop's twin has the pod's name, and so may own objects for the pod. A deletion in the foreground takes those before the
+# controller can pass them on. The garbage collector is refused too, and the controller then deletes the twin itself.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-dependents}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [DELETE], resources: [pods]}
+  matchConditions:
+  - {name: owns-for-its-pod, expression: "'perch.example/dependents' in oldObject.metadata.?finalizers.orValue([])"}
+  validations:
+  - message: that would delete objects of a pod that is moving; delete this record in the background
+    reason: Forbidden
+    expression: "request.?options.?propagationPolicy.orValue('') != 'Foreground'"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-dependents}
+spec: {policyName: perch-dependents, validationActions: [Deny]}
+---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingWebhookConfiguration
 metadata: {name: perch-webhook}
@@ -369,15 +390,17 @@ webhooks:
   admissionReviewVersions: [v1]
   clientConfig:
     service: {namespace: perch-system, name: perch-webhook, path: /liveness}
-  rules:
-  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  rules: # A manifest that is applied again has the low threshold too, and a pod's probes may not change.
+  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE], resources: [pods]}
   namespaceSelector:
     matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system]}]
   matchConditions:
   - name: has-a-low-threshold
     expression: >-
       (object.spec.containers + object.spec.?initContainers.orValue([])).exists(c,
-      c.?livenessProbe.?failureThreshold.orValue(3) < 3 && !has(c.livenessProbe.exec))
+      c.?livenessProbe.?failureThreshold.orValue(3) < 3 && !has(c.livenessProbe.exec) &&
+      (oldObject == null || (oldObject.spec.containers + oldObject.spec.?initContainers.orValue([])).exists(was,
+      was.name == c.name && was.?livenessProbe.?failureThreshold.orValue(0) == 3)))
   failurePolicy: Ignore # Pods must start while no controller runs.
   reinvocationPolicy: IfNeeded # Another webhook may add a container.
   sideEffects: None

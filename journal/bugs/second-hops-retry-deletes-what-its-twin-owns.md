@@ -14,7 +14,7 @@ An abort, a change to the pod or a preemption deletes that twin, and the garbage
 
 The withdrawn twin then counts as an earlier record of the pod. So the existing webhook passes on the kinds that the controller may not read, and whatever names that UID later.
 
-**Limits.** A deletion of the twin in the foreground takes its objects at once. A first twin is not covered, since nothing knows the pod by its name, and what is made for it should go with it.
+**Limits.** A deletion of the twin in the foreground would take its objects at once, and [is now refused](foreground-deletion-of-a-twin.md). A first twin is not covered, since nothing knows the pod by its name, and what is made for it should go with it.
 
 **Tests.** That script, `TestWhatIsGivenToASecondHopsTwinOutlivesItsTry` and `TestWhatIsGivenToAWaitingTwinStaysItsOwn`.
 

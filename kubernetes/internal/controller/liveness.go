@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
+	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
 	"sigs.k8s.io/controller-runtime/pkg/webhook"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
@@ -17,11 +19,18 @@ import (
 const minLivenessFailures = 3
 
 // raiseLivenessThresholds keeps kubelet from restarting a new pod for the probes that a stopped agent loses.
-// A pod's probes cannot be changed once it exists.
+// A pod's probes cannot be changed once it exists. So an update that brings the low threshold again, as a second
+// `kubectl apply` does, gets the same raise, and a pod that has kept a low threshold gets none.
 func raiseLivenessThresholds(_ context.Context, r admission.Request) admission.Response {
-	var p corev1.Pod
+	var p, old corev1.Pod
 	if err := json.Unmarshal(r.Object.Raw, &p); err != nil {
 		return admission.Errored(http.StatusBadRequest, err)
+	}
+	isUpdate := r.Operation == admissionv1.Update
+	if isUpdate {
+		if err := json.Unmarshal(r.OldObject.Raw, &old); err != nil {
+			return admission.Errored(http.StatusBadRequest, err)
+		}
 	}
 	answer := admission.Allowed("")
 	if p.Spec.HostNetwork { // Its probes do not go through the agent.
@@ -31,6 +40,9 @@ func raiseLivenessThresholds(_ context.Context, r admission.Request) admission.R
 		for i, c := range containers {
 			probe := c.LivenessProbe
 			if probe == nil || probe.Exec != nil || probe.FailureThreshold >= minLivenessFailures {
+				continue
+			}
+			if isUpdate && !hasRaisedThreshold(&old, c.Name) {
 				continue
 			}
 			path := fmt.Sprintf("/spec/%s/%d/livenessProbe/failureThreshold", field, i)
@@ -43,4 +55,11 @@ func raiseLivenessThresholds(_ context.Context, r admission.Request) admission.R
 	raise("initContainers", p.Spec.InitContainers)
 	raise("containers", p.Spec.Containers)
 	return answer
+}
+
+// hasRaisedThreshold reports whether a pod's container has the liveness threshold that raiseLivenessThresholds gives.
+func hasRaisedThreshold(p *corev1.Pod, container string) bool {
+	return slices.ContainsFunc(slices.Concat(p.Spec.InitContainers, p.Spec.Containers), func(c corev1.Container) bool {
+		return c.Name == container && c.LivenessProbe != nil && c.LivenessProbe.FailureThreshold == minLivenessFailures
+	})
 }

@@ -3,8 +3,10 @@ package controller
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"testing"
 
+	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 )
@@ -40,5 +42,27 @@ func TestOnlyLivenessProbesThatPassTheAgentGetAHigherThreshold(t *testing.T) {
 		if !answer.Allowed || !slices.Equal(raised, c.want) || len(answer.Warnings) != len(c.want) {
 			t.Errorf("%s: the answer is %+v", name, answer)
 		}
+	}
+}
+
+func TestAnUpdateKeepsEachLivenessThresholdAsItIs(t *testing.T) {
+	podWith := func(thresholds ...int32) []byte {
+		var p corev1.Pod
+		for i, threshold := range thresholds {
+			probe := &corev1.Probe{FailureThreshold: threshold, ProbeHandler: corev1.ProbeHandler{TCPSocket: new(corev1.TCPSocketAction)}}
+			p.Spec.Containers = append(p.Spec.Containers, corev1.Container{Name: strconv.Itoa(i), LivenessProbe: probe})
+		}
+		raw, err := json.Marshal(p)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return raw
+	}
+	var r admission.Request
+	r.Operation = admissionv1.Update
+	r.OldObject.Raw, r.Object.Raw = podWith(1, minLivenessFailures, 5), podWith(1, 2, 2)
+	answer := raiseLivenessThresholds(t.Context(), r)
+	if !answer.Allowed || len(answer.Patches) != 1 || answer.Patches[0].Path != "/spec/containers/1/livenessProbe/failureThreshold" {
+		t.Errorf("only the second container was raised before, and the answer is %+v", answer)
 	}
 }

@@ -22,7 +22,8 @@ import (
 // A second hop's twin has the pod's name, so whoever looks the pod up gives objects to the twin. If that twin is withdrawn
 // or preempted, the garbage collector would delete them while the pod runs on. So the twin has a finalizer from its
 // creation, and this file passes what it owns to the pod. Until then the objects stay the twin's, since a queue finds by
-// such an object which pod to let through to the scheduler.
+// such an object which pod to let through to the scheduler. The policy perch-dependents refuses a deletion in the
+// foreground, for which the collector would wait for no finalizer.
 
 const (
 	dependentsFinalizer = "perch.example/dependents"
