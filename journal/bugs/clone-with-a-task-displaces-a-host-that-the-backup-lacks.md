@@ -17,6 +17,6 @@ The first attempt at this bug assumed that one of the two had to go. But a name 
 and can be drained like any host. Its agent still says `NAME` in every later account, so the store keeps the other name once it has given it.
 
 **Limits.** It begins with cluster version 0.7, since it changes what a stored entry does. If the original reboots, its registration is refused until `NAME@ADDRESS` is stated off, and it then needs a name of its own.
-A later restore from a backup that knows neither host still fences the earlier one, since that looks exactly like a host that was replaced on purpose.
+A later restore from a backup that knows neither host fenced the earlier one, [until 0.8](second-restore-fences-the-original.md).
 
 **Tests.** `TestAHostThatTheBackupLacksKeepsItsTasksBesideACloneWithTasks` and `clone-with-a-task-displaces-a-host-that-the-backup-lacks`. Both failed without the fix.

@@ -1,14 +1,20 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
 )
 
 // A restored store awaits a host that its backup lacks by address alone. So a clone can register that host's name first,
 // which the store would otherwise have refused. If the original then returns with tasks, it must not be fenced: an
 // empty clone gives the name back, and beside a clone that has tasks too, the original goes on under another name.
+//
+// A later restore, from a backup that knows neither, cannot tell that pair from a host and its replacement. So it keeps both,
+// in whichever order they return, and the later has the name. Epochs settle any task that both have.
 
 // usurperOf returns the host that has taken a nameless one's name since the restore, with the same certificate.
 func (m *Machine) usurperOf(h *Host, header *census.Host) *Host {
@@ -38,10 +44,58 @@ func (op *Rejoin) Usurper(m *Machine) *Host {
 // nameOnReturn returns the name under which a host rejoins: its own, or NAME@ADDRESS if a clone has that. Its agent
 // never learns of the latter, so it keeps that name through later accounts.
 func (m *Machine) nameOnReturn(h *Host, header *census.Host, hasTasks bool) string {
-	suffix := "@" + h.Locator.String()
-	other := strings.ToValidUTF8(header.Name[:min(len(header.Name), MaxName-len(suffix))], "") + suffix
-	if h.Name == other || hasTasks && m.usurperOf(h, header) != nil {
+	other := nameAt(header.Name, h.Locator)
+	if h.Name == other || hasTasks && (m.usurperOf(h, header) != nil || m.meetsLaterNamesake(h, header)) {
 		return other
 	}
 	return header.Name
+}
+
+// nameAt returns NAME@ADDRESS.
+func nameAt(name string, at addr.Locator) string {
+	suffix := "@" + at.String()
+	return strings.ToValidUTF8(name[:min(len(name), MaxName-len(suffix))], "") + suffix
+}
+
+// namesakeOf returns the host that has a nameless one's name and certificate, or nil. It is nil before cluster version 0.8.
+func (m *Machine) namesakeOf(h *Host, header *census.Host) *Host {
+	other := m.byName[header.Name]
+	if m.edition < edition6 || !h.nameless() || other == nil || other == h || other.Off || other.Member != header.Member {
+		return nil
+	}
+	return other
+}
+
+// meetsLaterNamesake reports whether a host that only a lost history knew finds its name with one that registered after it.
+func (m *Machine) meetsLaterNamesake(h *Host, header *census.Host) bool {
+	other := m.namesakeOf(h, header)
+	return other != nil && other.Incarnation > header.Incarnation && m.isOfLostHistory(header.Incarnation)
+}
+
+// renameEarlierNamesake is for the other order of return. It takes the name from a host of a lost history that has
+// answered and has something to lose, so that admit does not switch that host off.
+func (m *Machine) renameEarlierNamesake(h *Host, header *census.Host) {
+	other := m.namesakeOf(h, header)
+	if other == nil || other.Incarnation > header.Incarnation || !m.isOfLostHistory(other.Incarnation) {
+		return
+	}
+	if _, read := other.AccountRead(); other.Uncounted != 0 && read == 0 { // It is silent, as a host that was replaced would be.
+		return
+	}
+	name := nameAt(other.Name, other.Locator)
+	if !other.MayLose() || len(other.drains) > 0 || m.byName[name] != nil { // admit waits for a drain to end
+		return
+	}
+	m.edit(other, func() {
+		delete(m.byName, other.Name)
+		other.Name, m.byName[name] = name, other
+	})
+	m.announce(feed.HostChanged, other)
+}
+
+// isOfLostHistory reports whether an incarnation began in the blind spot, even if its host has rejoined since.
+func (m *Machine) isOfLostHistory(incarnation uint64) bool {
+	blind := m.feed.BlindSpot()
+	has := func(s feed.Span) bool { return uint64(s.After) < incarnation && incarnation < uint64(s.Before) }
+	return has(blind.Span) || slices.ContainsFunc(blind.Earlier, has)
 }

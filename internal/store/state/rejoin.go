@@ -112,6 +112,7 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 		if m.edition >= edition5 {
 			header.Name = m.nameOnReturn(h, header, len(copies) > 0 || !a.whole())
 		}
+		m.renameEarlierNamesake(h, header)
 		if h = m.admit(h, header); h == nil {
 			return outdated
 		}
