@@ -43,7 +43,7 @@ The first sketch had a pin of one entry, and a compare-and-set at the witnesses.
 A search that keeps hashes can miss a state, though rarely. One that kept the states ran out of its 8 GB at six terms. The first model spent two terms on each entry, and at five terms it passed even without witnesses. 
 The model also lacks five replicas, changes of members, a replica that is reverted with its memory, and an election or a founding that other steps interrupt.
 
-A reverted witness loses a commit only together with an old disk. Quorums of witnesses that meet in two would bear one.
+A reverted witness loses a commit only together with an old disk. Quorums of witnesses that meet in two bear one, and [now do](bugs/reverted-witness-loses-a-commit.md) where there are three or more.
 
 ## How it was built
 

@@ -151,6 +151,44 @@ func TestABrokenPinIsNeverUsed(t *testing.T) {
 	}
 }
 
+func TestARevertedWitnessRevivesNoBrokenPin(t *testing.T) {
+	for witnesses := 3; witnesses <= maxWitnesses; witnesses++ {
+		if commitsAfterAWitnessIsReverted(t, witnesses) {
+			t.Errorf("with %d witnesses, the store commits on a log that lacks a confirmed commit", witnesses)
+		}
+	}
+}
+
+// commitsAfterAWitnessIsReverted has as few witnesses as can do so record a pin's break. One of them then forgets it, and still
+// passes for the same process, while the others restart. The pin's members return, and the one that saw the break has an old disk.
+func commitsAfterAWitnessIsReverted(t *testing.T, witnesses int) bool {
+	w, _, _ := runningWorld(t, 3)
+	routers, members, absent := w.addRouters(witnesses), w.nodes[:2], w.nodes[2]
+	crash(absent)
+	w.awaitPin(members)
+	w.commit()
+	old, toBreak := members[0].data.Clone(), members[0].lastPin().ToBreak()
+	for _, r := range routers[toBreak:] {
+		r.cut[members[0]], r.cut[absent] = true, true
+	}
+	remembered := routers[0].broken
+	crash(members[1])
+	start(absent)
+	w.wantCommitWithin(2 * time.Second)
+	powerOff(w.nodes...)
+	for _, r := range routers {
+		clear(r.cut)
+	}
+	routers[0].broken = remembered
+	for _, r := range routers[1:toBreak] {
+		r.restart()
+	}
+	members[0].data = old
+	w.vouching, w.acked = true, 0 // or the world's own check would end the test
+	start(members...)
+	return w.tryCommit(30 * time.Second)
+}
+
 // goOnWithout has the second replica and the third commit, and then leaves the first with an old disk of the second's.
 func (w *world) goOnWithout(first, second, third *node) {
 	old := second.data.Clone()

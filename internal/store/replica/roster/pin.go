@@ -59,8 +59,9 @@ func (p Pin) Has(address addr.Locator) bool { return slices.Contains(p.Members, 
 // Half will do, since a store that had no pin would go on.
 func (p Pin) ToBreak() int { return (len(p.Witnesses) + 1) / 2 }
 
-// ToUse is how many must say that they have no such record. They include one of any that could have broken it.
-func (p Pin) ToUse() int { return len(p.Witnesses) - p.ToBreak() + 1 }
+// ToUse is how many must say that they have no such record. They include two of any that could have broken it, since
+// one may have been reverted with its memory. Under three witnesses one alone can break it, so all of them must do.
+func (p Pin) ToUse() int { return min(len(p.Witnesses)-p.ToBreak()+2, len(p.Witnesses)) }
 
 // Change returns the log entry that makes p the pin. To Raft it is a change of members that names nobody.
 func (p Pin) Change() pb.ConfChangeI { return &pb.ConfChange{Context: p.Append(nil)} }
