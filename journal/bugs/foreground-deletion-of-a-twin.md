@@ -17,4 +17,4 @@
 
 **Cost.** Such a client gets `Forbidden`, and must delete in the background, as Kubernetes' own controllers do. When an owner is deleted in the foreground, the controller deletes the twin in the collector's place.
 
-**Tests.** That script, and `holds-pod-between-hops-ends-with-its-owner`. The script took a refusal for a failed set-up. It now goes on to delete the twin in the background, and its verdict is unchanged.
+**Tests.** That script, `holds-twin-that-owns-objects-ends-with-its-owner` and `holds-pod-between-hops-ends-with-its-owner`. The first took a refusal for a failed set-up. It now goes on to delete the twin in the background, and its verdict is unchanged.
