@@ -114,6 +114,18 @@ func TestAStopInTheFreezeAbortsTheMove(t *testing.T) {
 	s.a.restartsWell()
 }
 
+func TestAnAgentThatDiesAsTheFreezeBeginsKeepsNoCommandFromItsContainer(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun()
+	s.dial(id, 7).tally()
+	pausing, _ := s.a.holdAt("source: pause")
+	s.beginMove(id, s.b)
+	pausing()
+	s.a.kill(agentWords)
+	s.a.run("podman", "exec", "web", "ls")
+	s.a.run("podman", "rm", "--force", "--time", "0", "web")
+}
+
 func (s *site) cancelMove(id addr.ID) {
 	s.Helper()
 	s.check(s.store.CancelMove(s.Context(), client.CancelMoveRequest{ID: id, MoveID: s.task(id).Move.MoveID}))

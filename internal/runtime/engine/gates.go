@@ -118,7 +118,7 @@ func (h *commandHold) take(ctx context.Context) (err error) {
 // closeGate needs the lock.
 func (h *commandHold) closeGate(ctx context.Context, r *wrapper.Record) error {
 	if h.firm {
-		return r.CloseGate(ctx)
+		return r.CloseGateWhileAlive(ctx)
 	}
 	return r.CloseGateFor(ctx, gateLapse)
 }
@@ -171,6 +171,16 @@ func (m *Mover) confirmHold(ctx context.Context, t mover.Task) error {
 		go m.releaseCopiesIfLost(t, h)
 	}
 	return nil
+}
+
+// fixGates ends a checkpoint. Once the agent has sent the rest of the state, the move may commit though the agent dies. Until
+// then it cannot, so a dead agent's gates need not keep commands from containers that run.
+func (m *Mover) fixGates(t mover.Task) error {
+	found, has := m.commandHolds.Load(t.Token)
+	if !has {
+		return nil
+	}
+	return eachRecord(found.(*commandHold).note, (*wrapper.Record).MakeGateFirm)
 }
 
 // releaseCopiesIfLost returns at the move's outcome. A source that keeps a lost task's checkpoint hears of none, and its lease

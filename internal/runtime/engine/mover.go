@@ -244,7 +244,10 @@ func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 	if err := m.confirmHold(ctx, t); err != nil {
 		return err
 	}
-	return m.Inner.Checkpoint(ctx, t, state)
+	if err := m.Inner.Checkpoint(ctx, t, state); err != nil {
+		return err
+	}
+	return m.fixGates(t)
 }
 
 func (m *Mover) checkpointCold(ctx context.Context, t mover.Task, state io.Writer) error {

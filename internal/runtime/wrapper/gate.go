@@ -1,12 +1,14 @@
 package wrapper
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +26,8 @@ import (
 const (
 	// Release 0.7 has these two names, for a gate that held only signals.
 	gateClosedName, gateLockName = "signals-held", "signalling"
+	// gateHolderFormat has a process's id and start time.
+	gateHolderFormat = "held by %d since %d\n"
 	// callersName is a directory with the process id of each runtime whose signal has met the closed gate.
 	callersName = "callers"
 
@@ -56,18 +60,62 @@ func (r *Record) CloseGateFor(ctx context.Context, lapse time.Duration) error {
 	return r.closeGate(ctx, strconv.AppendInt(nil, int64(monotonic()+lapse), 10))
 }
 
-// isGateClosed reads the gate's file, which is empty or has the time at which it lapses, by the machine's monotonic clock.
+// CloseGateWhileAlive is CloseGate for a move that cannot commit without this process. If the process dies, the gate is open
+// whenever the container runs. It stays closed for a frozen container, which a failed health check would otherwise kill.
+func (r *Record) CloseGateWhileAlive(ctx context.Context) error {
+	started, err := ownStartTime()
+	if err != nil {
+		return err
+	}
+	return r.closeGate(ctx, fmt.Appendf(nil, gateHolderFormat, os.Getpid(), started))
+}
+
+var ownStartTime = sync.OnceValues(func() (uint64, error) { return startTime(os.Getpid()) })
+
+// MakeGateFirm keeps a closed gate from opening by itself. Unlike CloseGate it does not wait, since no call can be passing.
+func (r *Record) MakeGateFirm() error { return os.WriteFile(r.path(gateClosedName), nil, 0o600) }
+
+// isGateClosed reads the gate's file. That is empty if the gate is firm. Otherwise it has the time at which the gate lapses,
+// by the machine's monotonic clock, or the process that holds it.
 func (r *Record) isGateClosed() bool {
 	text, err := os.ReadFile(r.path(gateClosedName))
 	if err != nil {
 		return r.has(gateClosedName)
 	}
+	var holder int
+	var started uint64
+	if _, err := fmt.Sscanf(string(text), gateHolderFormat, &holder, &started); err == nil {
+		if !hasDied(holder, started) || !r.isRunning() {
+			return true
+		}
+		last, err := os.ReadFile(r.path(gateClosedName)) // The holder may have made the gate firm just before it died.
+		return err != nil || !bytes.Equal(last, text)
+	}
 	until, err := strconv.ParseInt(string(text), 10, 64)
 	return err != nil || monotonic() < time.Duration(until)
 }
 
-func (r *Record) closeGate(ctx context.Context, until []byte) error {
-	if err := os.WriteFile(r.path(gateClosedName), until, 0o600); err != nil {
+// hasDied reports whether the process that started at a time has certainly ended.
+func hasDied(pid int, started uint64) bool {
+	stat, err := statOf(pid)
+	if err != nil {
+		return hasEnded(err)
+	}
+	return stat.Starttime != started || stat.State == "Z"
+}
+
+// isRunning reports whether the container is certainly neither frozen nor stopped.
+func (r *Record) isRunning() bool {
+	stat, err := statOf(r.Root())
+	if err != nil || stat.State == "T" || stat.State == "t" {
+		return false
+	}
+	state, err := r.Runtime.State(context.Background(), r.ID)
+	return err == nil && state.Status == "running"
+}
+
+func (r *Record) closeGate(ctx context.Context, terms []byte) error {
+	if err := os.WriteFile(r.path(gateClosedName), terms, 0o600); err != nil {
 		return err
 	}
 	for {

@@ -1,6 +1,7 @@
 package wrapper
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -31,6 +32,20 @@ func TestAGateLapsesUnlessItIsMadeFirm(t *testing.T) {
 	}
 	if err := r.CloseGate(t.Context()); err != nil || !r.isGateClosed() {
 		t.Error("the firm gate is open:", err)
+	}
+}
+
+func TestADeadHoldersGateStaysClosedUnlessTheContainerRuns(t *testing.T) {
+	r := scratchRecord(t)
+	if err := r.CloseGateWhileAlive(t.Context()); err != nil || !r.isGateClosed() {
+		t.Error("the gate is open while its holder lives:", err)
+	}
+	started, err := ownStartTime()
+	if err != nil || hasDied(os.Getpid(), started) || !hasDied(os.Getpid(), started-1) {
+		t.Fatal("a holder is not told from an earlier process with its id:", err)
+	}
+	if err := r.closeGate(t.Context(), fmt.Appendf(nil, gateHolderFormat, os.Getpid(), started-1)); err != nil || !r.isGateClosed() {
+		t.Error("the gate is open, though nothing shows that the container runs:", err)
 	}
 }
 
