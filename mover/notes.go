@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/unixmsg"
+	"perch.example/perch/internal/move/bypass"
 )
 
 // A note is what a resident mover says before its reply, if the request allows. The agent sends a flush or a turn back
@@ -20,6 +21,9 @@ type note struct {
 	Bytes  uint64 `json:"bytes,omitempty"`
 	Text   string `json:"text,omitempty"`
 	Engine Engine `json:"engine,omitzero"`
+	// Arrived and Key are a bypass's.
+	Arrived uint64 `json:"arrived,omitempty"`
+	Key     []byte `json:"key,omitempty"`
 }
 
 const progressNote, roundNote, flushNote, turnNote, warningNote, engineNote = "progress", "round", "flush", "turn", "warning", "engine"
@@ -50,6 +54,8 @@ func awaitReply(ctx context.Context, conn *net.UnixConn, state *statePipe) (repl
 			UsesEngine(ctx, m.Engine)
 		case m.Note == roundNote:
 			BeginRound(ctx, m.Bytes)
+		case m.Note == connectNote || m.Note == countNote || m.Note == allowNote:
+			serveBypass(ctx, conn, state, m.note)
 		case m.Note == flushNote || m.Note == turnNote:
 			go func() {
 				if state.drain(); m.await(ctx) == nil {
@@ -83,19 +89,28 @@ type caller struct {
 	flushed    chan struct{} // follows each answer
 	askTurn    sync.Once
 	turn       chan struct{}
+	bypass     *bypassCaller
 }
 
 // hearCaller returns the context of a step, which ends with its connection.
 func hearCaller(ctx context.Context, conn *net.UnixConn, takesNotes bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &caller{conn: conn, began: time.Now(), flushed: make(chan struct{}, 1), turn: make(chan struct{})}
+	c.bypass = newBypassCaller(c)
 	go func() {
 		defer cancel()
 		giveTurn := sync.OnceFunc(func() { close(c.turn) })
 		for {
 			var n note
-			unwanted, _ := unixmsg.Receive(conn, &n)
-			switch unwanted.Close(); n.Note {
+			file, _ := unixmsg.ReceiveOne(conn, &n) // After a failure, the note has no name.
+			if n.Note == connectNote {
+				go c.bypass.connected(ctx, file, n.Key)
+				continue
+			}
+			_ = file.Close() // No other note has one.
+			switch n.Note {
+			case allowNote:
+				c.bypass.allowed(n.Bytes)
 			case flushNote:
 				c.answered.Add(1)
 				select {
@@ -114,6 +129,7 @@ func hearCaller(ctx context.Context, conn *net.UnixConn, takesNotes bool) (conte
 	}
 	ctx = WithWarnings(ctx, func(text string) { c.say(note{Note: warningNote, Text: text}) })
 	ctx = WithEngine(ctx, func(e Engine) { c.say(note{Note: engineNote, Engine: e}) })
+	ctx = bypass.WithAgent(ctx, c.bypass)
 	return WithRounds(WithProgress(ctx, c.progress), c), cancel
 }
 

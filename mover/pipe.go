@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/linux/splice"
 )
 
 const (
@@ -81,7 +79,7 @@ func (p *statePipe) copy(cancel func(error)) (err error) {
 	defer copyBuffers.Put(buf)
 	if p.in != nil {
 		// A step need not read all of its state.
-		if _, err = io.CopyBuffer(struct{ splice.Pipe }{p.ours}, p.in, buf[:]); errors.Is(err, unix.EPIPE) || errors.Is(err, os.ErrClosed) {
+		if _, err = io.CopyBuffer(struct{ io.Writer }{p.ours}, p.in, buf[:]); errors.Is(err, unix.EPIPE) || errors.Is(err, os.ErrClosed) {
 			return nil
 		} else if err != nil {
 			cancel(err)

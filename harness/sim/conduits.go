@@ -47,16 +47,16 @@ func (c conduits) during(ctx context.Context) func() bool {
 	return func() bool { return ctx.Err() == nil && c.host.agent == agent }
 }
 
-func (c conduits) Expect(ctx context.Context, in *transfer.Inlet) []byte {
+func (c conduits) Expect(ctx context.Context, in *transfer.Inlet) ([]byte, *transfer.Bypass) {
 	w := c.host.w
 	w.inlets = append(w.inlets, inlet{in, c.during(ctx)})
-	return binary.BigEndian.AppendUint32(nil, uint32(len(w.inlets)-1))
+	return binary.BigEndian.AppendUint32(nil, uint32(len(w.inlets)-1)), nil
 }
 
-func (c conduits) Dial(ctx context.Context, to addr.Locator, ticket []byte, out *transfer.Outlet) {
+func (c conduits) Dial(ctx context.Context, to addr.Locator, ticket []byte, out *transfer.Outlet) *transfer.Bypass {
 	h, w, lasts := c.host, c.host.w, c.during(ctx)
 	if w.chance(0.1) {
-		return
+		return nil
 	}
 	in, target := w.inlets[binary.BigEndian.Uint32(ticket)], w.byPlace[to]
 	there, back := newPipe(h.node, target), newPipe(target, h.node)
@@ -78,6 +78,7 @@ func (c conduits) Dial(ctx context.Context, to addr.Locator, ticket []byte, out 
 	}
 	in.Open(func() { target.after(0, confirm) })
 	out.Open(func() { h.after(0, send) })
+	return nil
 }
 
 func (w *world) addPiece(now time.Time, in inlet, p transfer.Piece) {

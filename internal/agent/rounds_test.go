@@ -233,8 +233,10 @@ func TestACapSpacesFreezesUntilItIsLifted(t *testing.T) {
 // noConduits offers none, as behind a firewall.
 type noConduits struct{ transfer.Conduits }
 
-func (noConduits) Worth() uint64                                  { return 0 }
-func (noConduits) Expect(context.Context, *transfer.Inlet) []byte { return nil }
+func (noConduits) Worth() uint64 { return 0 }
+func (noConduits) Expect(context.Context, *transfer.Inlet) ([]byte, *transfer.Bypass) {
+	return nil, nil
+}
 
 func TestATargetPausesPrefacesWhileAStateWaitsForItsLink(t *testing.T) {
 	c := newCopiers(t)

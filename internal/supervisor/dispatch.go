@@ -149,7 +149,7 @@ func (d *dispatcher) Checkpoint(ctx context.Context, t mover.Task, state io.Writ
 // PrepareRestore implements mover.Mover. The task has its network namespace, and its supervisor if it needs one.
 func (d *dispatcher) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	return d.inTurn(ctx, t, func() error {
-		return d.callNew(ctx, toMove, t, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, lentPreface{preface}) })
+		return d.callNew(ctx, toMove, t, func(m mover.Mover) error { return m.PrepareRestore(ctx, t, preface) })
 	})
 }
 

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -160,12 +159,12 @@ func (s *steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 		if _, err := fmt.Fprintln(preface, formatMark+head); err != nil {
 			return err
 		}
-		if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
-			return err
-		}
-		preface, done := lendingTo(preface)
-		defer done()
-		return s.pipeline.PrepareCheckpoint(ctx, t, preface)
+		return sendPreface(ctx, t, preface, func(ctx context.Context, preface io.Writer) error {
+			if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
+				return err
+			}
+			return s.pipeline.PrepareCheckpoint(ctx, t, preface)
+		})
 	})
 }
 
@@ -226,7 +225,8 @@ func (s *steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		s.moving, s.held = true, true
 		s.life.begin()
 		var network criu.Settings
-		rest := bufio.NewReader(preface)
+		rest, done := receivePreface(ctx, preface)
+		defer done()
 		line, err := rest.ReadBytes('\n')
 		if err == nil {
 			err = json.Unmarshal(line, &network)

@@ -88,6 +88,8 @@
 //
 // A preface or state of over 1 MiB moves to a conduit, past the loop, and returns to datagrams if that fails or stalls.
 // Prefaces keep to the leader's cap, and pause while a frozen task's state waits for either host's link.
+// A runtime may also ask for a bypass, and send its preface by that itself. It counts those bytes for its agent, and asks before it
+// sends more, so the same cap and pauses hold.
 //
 // The rest travels in datagrams with selective acknowledgements. The window grows until it adds 1 ms to the round trip
 // or overflows a buffer, so a transfer fills the link and delays other tasks' packets by about that much. A source

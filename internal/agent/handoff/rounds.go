@@ -12,6 +12,9 @@ func (p *Port) Copier(ctx context.Context, enter Enter) *transfer.Copier {
 	return p.task.move.out.stream.Copier(ctx, enter)
 }
 
+// Junction is for a PrepareOut or PrepareIn whose runtime can use a connection of its own. It is called as that step begins.
+func (p *Port) Junction() *transfer.Junction { return p.task.move.junction }
+
 // Converged says that the task is ready to freeze, though its PrepareOut goes on copying it. The move then waits for
 // its turns, and calls turn for PrepareOut to end.
 func (p *Port) Converged(now time.Time, turn func()) {

@@ -1,3 +1,4 @@
+// Package splice copies the contents of a pipe, however they were put there.
 package splice
 
 import (

@@ -4,10 +4,31 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
+
+func newPipe(t *testing.T, flags, size int) (from, to *os.File) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|flags); err != nil {
+		t.Fatal(err)
+	}
+	from, to = os.NewFile(uintptr(ends[0]), "from"), os.NewFile(uintptr(ends[1]), "to")
+	t.Cleanup(func() { _, _ = from.Close(), to.Close() })
+	if _, err := unix.FcntlInt(uintptr(ends[0]), unix.F_SETPIPE_SZ, size); err != nil {
+		t.Skip("the pipe cannot have its size:", err)
+	}
+	return from, to
+}
+
+func random(size int) []byte {
+	b := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(rand.Int())}).Read(b)
+	return b
+}
 
 // Whether a pipe is enlarged for up to eight times its size depends on the machine's free memory.
 func TestAPipeIsFilledBeyondItsSize(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/move/bypass"
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/net/tcpstate"
 	"perch.example/perch/internal/task/records"
@@ -62,7 +63,9 @@ func (g *guest) PrepareOut(ctx context.Context, _ time.Time, preface agent.State
 	r, peer := g.runtime, g.port.Peer()
 	ctx, g.peer = g.begin(ctx), peer
 	w := preface.Writer(ctx, r.cfg.Enter)
-	ctx = mover.WithRounds(ctx, g.newRounds(ctx))
+	copier := g.port.Copier(ctx, r.cfg.Enter)
+	ctx = mover.WithRounds(ctx, g.newRounds(ctx, copier))
+	ctx = bypass.WithAgent(ctx, bypassAgent{g.port.Junction(), copier})
 	var err error
 	task := r.taskFor(g.port.ID(), peer)
 	task.Cold = g.port.Cold()
@@ -295,6 +298,7 @@ func (g *guest) PrepareIn(ctx context.Context, _ time.Time, preface agent.StateR
 	r, peer := g.runtime, g.port.Peer()
 	ctx, g.peer = g.begin(ctx), peer
 	in := preface.Reader(ctx, r.cfg.Enter)
+	ctx = bypass.WithAgent(ctx, bypassAgent{Junction: g.port.Junction()})
 	var err error
 	r.later(g.port.ID(), func() { err = g.prepareIn(ctx, r.taskFor(g.port.ID(), peer), in) }, func(now time.Time) { done(now, err) })
 }

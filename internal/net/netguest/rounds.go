@@ -14,8 +14,7 @@ type rounds struct {
 	turn func() <-chan struct{}
 }
 
-func (g *guest) newRounds(ctx context.Context) rounds {
-	preface := g.port.Copier(ctx, g.runtime.cfg.Enter)
+func (g *guest) newRounds(ctx context.Context, preface *transfer.Copier) rounds {
 	return rounds{preface, sync.OnceValue(func() <-chan struct{} {
 		turn := make(chan struct{})
 		go func() {

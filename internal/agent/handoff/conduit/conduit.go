@@ -1,7 +1,8 @@
 // Package conduit carries large states between agents by TLS over TCP, off their loops.
 //
 // A connection serves one move. It rests on the datagram key, and on no authority: the target sends its source a sealed
-// ticket, which has the public key that it will show and a secret that the source must quote.
+// ticket, which has the public key that it will show and a secret that the source must quote. The same ticket opens the
+// move's bypass, which is a second connection that the agents give to their movers.
 package conduit
 
 import (
@@ -14,6 +15,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,7 +60,7 @@ type Endpoint struct {
 	sent, failures atomic.Uint64
 
 	mu       sync.Mutex
-	expected map[secret]*arrival
+	expected map[secret]func(*line) // what takes a caller that quotes each, and closes its line
 	warned   time.Time
 }
 
@@ -72,7 +74,7 @@ type arrival struct {
 
 // Listen returns an endpoint, which must be closed. If it cannot have its port, it warns and only dials.
 func Listen(cfg Config) *Endpoint {
-	e := &Endpoint{cfg: cfg, identity: sync.OnceValue(newIdentity), expected: map[secret]*arrival{}}
+	e := &Endpoint{cfg: cfg, identity: sync.OnceValue(newIdentity), expected: map[secret]func(*line){}}
 	e.life, e.end = context.WithCancel(context.Background())
 	if listener, err := cfg.Network.Listen(cfg.Self); err != nil {
 		cfg.Logger.Warn("cannot listen for TCP, so large states will arrive more slowly, by UDP", "error", err)
@@ -111,21 +113,25 @@ func (e *Endpoint) Stats() (sent, failures uint64) { return e.sent.Load(), e.fai
 func (*Endpoint) Worth() uint64 { return worth }
 
 // Expect implements transfer.Conduits.
-func (e *Endpoint) Expect(ctx context.Context, in *transfer.Inlet) []byte {
+func (e *Endpoint) Expect(ctx context.Context, in *transfer.Inlet) ([]byte, *transfer.Bypass) {
 	if e.listener == nil {
-		return nil
+		return nil, nil
 	}
 	var s secret
 	_, _ = rand.Read(s[:]) // which never fails
+	a := &arrival{ctx: ctx, inlet: in, hangUp: func() {}}
+	bypass, takeBypass := e.expectBypass(ctx)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.expected[s] = &arrival{ctx: ctx, inlet: in, hangUp: func() {}}
+	e.expected[s] = func(l *line) { e.serve(l, a) }
+	e.expected[s.forBypass()] = takeBypass
 	context.AfterFunc(ctx, func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.expected, s)
+		delete(e.expected, s.forBypass())
 	})
-	return slices.Concat(s[:], []byte(e.identity().PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey)))
+	return slices.Concat(s[:], []byte(e.identity().PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey))), bypass
 }
 
 func (e *Endpoint) accept() {
@@ -139,17 +145,19 @@ func (e *Endpoint) accept() {
 		strangers <- struct{}{}
 		go func() {
 			l := &line{Conn: conn}
-			a := e.greet(l)
-			if <-strangers; a != nil {
-				e.serve(l, a)
+			take := e.greet(l)
+			<-strangers
+			if take == nil {
+				l.close()
+				return
 			}
-			l.close()
+			take(l)
 		}()
 	}
 }
 
-// greet returns the move whose secret a caller knows, or nil.
-func (e *Endpoint) greet(l *line) *arrival {
+// greet returns what takes a caller, or nil if that knows no move's secret.
+func (e *Endpoint) greet(l *line) func(*line) {
 	l.secure = tls.Server(l, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{e.identity()}, SessionTicketsDisabled: true})
 	ctx, cancel := context.WithTimeout(e.life, openPatience)
 	defer cancel()
@@ -172,6 +180,7 @@ func (e *Endpoint) during(ctx context.Context) (context.Context, context.CancelF
 
 // serve takes the place of the move's earlier connection, whose end may not have been heard.
 func (e *Endpoint) serve(l *line, a *arrival) {
+	defer l.close()
 	ctx, cancel := e.during(a.ctx)
 	defer cancel()
 	e.mu.Lock()
@@ -184,9 +193,9 @@ func (e *Endpoint) serve(l *line, a *arrival) {
 }
 
 // Dial implements transfer.Conduits.
-func (e *Endpoint) Dial(ctx context.Context, to addr.Locator, ticket []byte, out *transfer.Outlet) {
+func (e *Endpoint) Dial(ctx context.Context, to addr.Locator, ticket []byte, out *transfer.Outlet) *transfer.Bypass {
 	if len(ticket) != len(secret{})+ed25519.PublicKeySize {
-		return
+		return nil
 	}
 	s, key := secret(ticket), ed25519.PublicKey(slices.Clone(ticket[len(secret{}):]))
 	go func() {
@@ -200,6 +209,10 @@ func (e *Endpoint) Dial(ctx context.Context, to addr.Locator, ticket []byte, out
 			}
 		}
 	}()
+	return &transfer.Bypass{
+		Connect: func(ctx context.Context) (*os.File, []byte, error) { return e.dialBypass(ctx, to, s, key) },
+		Sent:    &e.sent,
+	}
 }
 
 func (e *Endpoint) open(ctx context.Context, to addr.Locator, s secret, key ed25519.PublicKey) (*line, error) {

@@ -45,7 +45,7 @@ func TestOnlyAMovesTicketOpensItsConduit(t *testing.T) {
 		in.Serve(transfer.NewReceiver(nil), false)
 		move, end := context.WithCancel(t.Context())
 		defer end()
-		ticket := e.Expect(move, in)
+		ticket, _ := e.Expect(move, in)
 		s, key := secret(ticket), ed25519.PublicKey(ticket[len(secret{}):])
 		opens := func(s secret) bool {
 			if _, err := e.open(t.Context(), 0, s, key); err != nil {

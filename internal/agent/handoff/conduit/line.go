@@ -54,8 +54,12 @@ func (l *line) Write(p []byte) (int, error) {
 
 // close drops what is unsent, which an aborted move would go on sending.
 func (l *line) close() {
-	l.tune(func(fd int) { _ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) })
+	l.dropUnsentAtClose()
 	_ = l.Close()
+}
+
+func (l *line) dropUnsentAtClose() {
+	l.tune(func(fd int) { _ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) })
 }
 
 // tune sets options that a connection works without.
@@ -110,11 +114,15 @@ func (l *line) repeat(ctx context.Context, steps ...func(context.Context) error)
 	return all.Wait()
 }
 
-func (l *line) send(ctx context.Context, out *transfer.Outlet, sent *atomic.Uint64) error {
+func (l *line) tuneSender() {
 	l.tune(func(fd int) {
 		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // which fills a link, and not its buffer
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	})
+}
+
+func (l *line) send(ctx context.Context, out *transfer.Outlet, sent *atomic.Uint64) error {
+	l.tuneSender()
 	more, urgent := make(bell, 1), true
 	out.Open(more.ring)
 	defer out.Close()

@@ -124,12 +124,20 @@ func (w *writer) Fill(from io.Reader, size int) (n int, err error) {
 func (w *writer) nextBlock() error {
 	s := w.sender
 	w.tail = newBlock(w.offset)
-	if err := until(w.ctx, &s.mu, s.room, s.hasRoom); err != nil || s.Budget == nil {
+	if err := until(w.ctx, &s.mu, s.room, s.hasRoom); err != nil {
 		return err
 	}
-	s.paced.Store(true)
-	defer s.paced.Store(false)
-	return s.Budget.spend(w.ctx, cap(w.tail))
+	return s.spend(w.ctx, cap(w.tail))
+}
+
+// spend waits for the Budget, if there is one.
+func (s *Sender) spend(ctx context.Context, bytes int) error {
+	if s.Budget == nil {
+		return nil
+	}
+	s.paced.Add(1)
+	defer s.paced.Add(-1)
+	return s.Budget.spend(ctx, bytes)
 }
 
 // extend takes the writer's block, whose last n bytes are new.
@@ -159,7 +167,7 @@ type Copier struct {
 func (s *Sender) Copier(ctx context.Context, enter func(func(now time.Time)) bool) *Copier {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.handed = make(chan struct{}, 1)
+	s.handed, s.unheld = make(chan struct{}, 1), make(chan struct{}, 1)
 	return &Copier{offLoop: offLoop{ctx, enter}, sender: s}
 }
 
@@ -168,7 +176,7 @@ func (w *Copier) BeginRound(bytes uint64) {
 	s := w.sender
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rounds, s.roundEnd = s.rounds+1, s.written+bytes
+	s.rounds, s.roundEnd = s.rounds+1, s.written+s.bypassed.sent+bytes
 }
 
 // Rounds returns how many have begun, and where the last is expected to end.
@@ -182,17 +190,24 @@ func (s *Sender) Rounds() (n uint32, end uint64) {
 func (w *Copier) Flush(ctx context.Context) error {
 	w.flushing.Lock()
 	defer w.flushing.Unlock()
+	if err := w.push(); err != nil {
+		return err
+	}
+	s := w.sender
+	return until(ctx, &s.mu, s.handed, func() bool { return s.discard || s.taken >= s.flushed })
+}
+
+// push has all that is written sent, though its last chunk is not whole.
+func (w *Copier) push() error {
 	s := w.sender
 	s.mu.Lock()
 	s.flushed, s.tailDue = s.written, true
-	diverted := s.diverted
+	needsLoop := !s.diverted && s.taken < s.flushed
 	s.mu.Unlock()
-	if !diverted {
-		if err := w.visit(s.wake); err != nil {
-			return err
-		}
+	if !needsLoop {
+		return nil
 	}
-	return until(ctx, &s.mu, s.handed, func() bool { return s.discard || s.taken >= s.flushed })
+	return w.visit(s.wake)
 }
 
 type reader struct {

@@ -27,6 +27,12 @@ func (b *Budget) SetRate(now time.Time, rate uint64) {
 	})
 }
 
+func (b *Budget) isCapped() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rate > 0
+}
+
 // Hold stops the writers, or lets them go on.
 func (b *Budget) Hold(held bool) { b.change(func() { b.held = held }) }
 

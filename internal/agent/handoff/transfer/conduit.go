@@ -29,10 +29,10 @@ const (
 type Conduits interface {
 	// Worth returns the size from which a stream gains by one.
 	Worth() uint64
-	// Expect returns the ticket with which the source reaches an inlet.
-	Expect(ctx context.Context, in *Inlet) (ticket []byte)
-	// Dial serves an outlet. It must copy the ticket.
-	Dial(ctx context.Context, to addr.Locator, ticket []byte, out *Outlet)
+	// Expect returns the ticket with which the source reaches an inlet, and the target's end of the move's Bypass, or nil.
+	Expect(ctx context.Context, in *Inlet) (ticket []byte, _ *Bypass)
+	// Dial serves an outlet, and returns the source's end of the Bypass, or nil. It must copy the ticket.
+	Dial(ctx context.Context, to addr.Locator, ticket []byte, out *Outlet) *Bypass
 }
 
 // A Piece is a part of a stream in a conduit. Total, Final and Trailer are as in a wire.Handoff.

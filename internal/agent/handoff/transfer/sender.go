@@ -30,7 +30,7 @@ type Sender struct {
 	// Early lets a state take an open conduit before the target has answered, which saves its freeze a round trip. A target
 	// of 0.6 would hang up.
 	Early bool
-	paced atomic.Bool
+	paced atomic.Int32 // how many wait for the Budget
 	wake  func(now time.Time)
 
 	mu sync.Mutex // guards what the writer and the conduit use
@@ -41,6 +41,9 @@ type Sender struct {
 	trailer uint32
 	discard bool
 	held    bool
+
+	bypassed bypassed
+	unheld   chan struct{} // wakes AllowBypassed
 
 	room, handed   chan struct{} // wake Write and Flush
 	flushed, taken uint64        // the bytes that the target's runtime should have been given, and has
@@ -110,21 +113,22 @@ func (s *Sender) Discard() {
 	defer s.mu.Unlock()
 	s.discard, s.blocks = true, nil
 	signal(s.room)
+	signal(s.unheld)
 	signal(s.handed)
 }
 
-// Len returns the bytes that have been added.
+// Len returns the bytes that have been added, or have taken a Bypass.
 func (s *Sender) Len() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.written
+	return s.written + s.bypassed.sent
 }
 
 // Confirmed returns how many of them the target is known to have.
 func (s *Sender) Confirmed() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.confirmedBytes()
+	return s.confirmedBytes() + s.bypassed.arrived
 }
 
 func (s *Sender) confirmedBytes() uint64 { return min(s.acked*wire.MaxChunk, s.written) }
@@ -141,7 +145,7 @@ func (s *Sender) chunks() uint64 {
 func (s *Sender) Progress() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.acked + s.written
+	return s.acked + s.written + s.bypassed.sent + s.bypassed.arrived
 }
 
 // Hold stops the writer, or lets it go on.
@@ -150,18 +154,19 @@ func (s *Sender) Hold(held bool) {
 	defer s.mu.Unlock()
 	if s.held && !held {
 		signal(s.room)
+		signal(s.unheld)
 	}
 	s.held = held
 }
 
 // Paced reports whether the writer is held, or waiting for the Budget.
-func (s *Sender) Paced() bool { return s.held || s.paced.Load() }
+func (s *Sender) Paced() bool { return s.held || s.paced.Load() > 0 }
 
 // Waiting reports whether the stream needs an answer from the target to go on.
 func (s *Sender) Waiting() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.final || s.acked < s.chunks() || s.taken < s.flushed
+	return s.final || s.acked < s.chunks() || s.taken < s.flushed || s.bypassed.arrived < s.bypassed.sent
 }
 
 // Backlogged reports whether chunks have had to wait for the link, and have not all arrived since.
@@ -282,7 +287,8 @@ func (s *Sender) Confirm(now time.Time, m *wire.Handoff) bool {
 	if s.diverted && !m.Old && s.watchConduit(now, m) {
 		return true
 	}
-	return s.acked != acked || s.echoed != echoed
+	// A target's hold comes only in its answers, so those must be frequent while a Bypass is busy.
+	return s.bypassGotOn() || s.acked != acked || s.echoed != echoed
 }
 
 // advance takes the target's word that it has the chunks below index, and has given its runtime so many bytes.
