@@ -15,6 +15,9 @@ const (
 	// A drain keeps many tasks waiting for their turns. So rests double while rounds have at most quietBytes, up to longestRest.
 	quietBytes  = 1 << 20
 	longestRest = time.Second
+	// They grow by tinyGrowth while rounds have at most tinyBytes, since such a round is nearly all the search for changes.
+	tinyGrowth = 8
+	tinyBytes  = quietBytes / (4 * tinyGrowth)
 	// After a rest of staleRest, one more round comes before the freeze.
 	staleRest = 25 * time.Millisecond
 )
@@ -33,6 +36,14 @@ type round struct {
 // timeFor returns how long some bytes would take at the round's rate.
 func (r round) timeFor(bytes uint64) time.Duration {
 	return time.Duration(float64(r.took) * float64(bytes) / float64(max(r.bytes, 1)))
+}
+
+// restGrowth is for a quiet round. The next one stays quiet if the task writes at the same rate.
+func (r round) restGrowth() time.Duration {
+	if r.bytes <= tinyBytes {
+		return tinyGrowth
+	}
+	return 2
 }
 
 // A pace decides what follows each of a copier's rounds.
@@ -90,7 +101,7 @@ func (p *pace) after(r round) (next plan) {
 		next.rest = max(leastRest, r.took-p.onLink(r.bytes)) // so that looking for changes takes half a core at most
 	}
 	if p.ready && next.rest > 0 && r.bytes <= quietBytes {
-		next.rest = max(next.rest, min(2*p.rest, longestRest))
+		next.rest = max(next.rest, min(r.restGrowth()*p.rest, longestRest))
 	}
 	if p.rest = next.rest; r.early {
 		p.early += r.took + next.rest

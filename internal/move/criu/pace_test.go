@@ -56,6 +56,17 @@ func TestAQuietTaskThatWaitsRestsLongerUntilItWritesMore(t *testing.T) {
 	}
 }
 
+func TestATaskThatWritesNextToNothingIsSeldomSearched(t *testing.T) {
+	var p pace
+	var rests []time.Duration
+	for _, bytes := range []uint64{0, 0, tinyBytes, fewBytes, 0} {
+		rests = append(rests, p.after(round{bytes: bytes, took: time.Millisecond}).rest/time.Millisecond)
+	}
+	if !slices.Equal(rests, []time.Duration{5, 40, 320, 640, 1000}) {
+		t.Errorf("it rested for %d ms", rests)
+	}
+}
+
 func TestATaskIsNotThrottledForTheSlownessOfItsFirstCopy(t *testing.T) {
 	var p pace
 	p.after(round{bytes: 9 << 30, took: 70 * time.Second})
