@@ -18,7 +18,7 @@ func TestAWholeArrivalIsUndoneOnlyForAKnownFate(t *testing.T) {
 		carrier := func(machine string) Carrier {
 			return CarryFiles(func() (files.Task, error) {
 				trees := []files.Tree{{Path: top + "/machine/data", Kind: files.Bind}}
-				return files.Task{Ledger: files.Ledger(top + "/ledgers/" + machine), Trees: func() ([]files.Tree, error) { return trees, nil }}, nil
+				return files.Task{Ledger: files.Ledger(top + "/ledgers/" + machine), Trees: func(files.Mounts) ([]files.Tree, error) { return trees, nil }}, nil
 			})
 		}
 		source, target := carrier("a"), carrier("b")

@@ -16,7 +16,7 @@ import (
 )
 
 // Files lists all that the containers see of the machine's files. It follows Trees or Adopt.
-func (c *Container) Files() (all []files.Tree, err error) {
+func (c *Container) Files(mounts files.Mounts) (all []files.Tree, err error) {
 	add := func(tree files.Tree) {
 		at := slices.IndexFunc(all, func(other files.Tree) bool { return other.Path == tree.Path && other.Kind == tree.Kind })
 		if at < 0 {
@@ -26,7 +26,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		}
 	}
 	for _, m := range c.members {
-		view := files.NewView(m.root)
+		view := files.NewView(m.root, mounts)
 		root, err := m.rootTree(view)
 		if err != nil {
 			return nil, err

@@ -33,13 +33,13 @@ func TestARootWhosePathWasReplacedIsRefused(t *testing.T) {
 	must(bufio.NewReader(output).ReadString('\n'))
 
 	c := &Container{members: []*member{{bundle: bundle{Config: &specs.Spec{Root: &specs.Root{Path: root}}}, root: cmd.Process.Pid}}}
-	if _, err := c.Files(); err != nil {
+	if _, err := c.Files(files.NewMounts()); err != nil {
 		t.Fatal(err)
 	}
 	if err := errors.Join(os.Rename(root, root+".old"), os.Mkdir(root, 0o755)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := c.Files(); err == nil || !strings.Contains(err.Error(), "no longer leads") {
+	if _, err := c.Files(files.NewMounts()); err == nil || !strings.Contains(err.Error(), "no longer leads") {
 		t.Errorf("with another directory at its path: %v", err)
 	}
 }
@@ -54,7 +54,7 @@ func TestAMountWhoseFilesWouldStayBehindIsRefused(t *testing.T) {
 	for fsType, moves := range map[string]bool{
 		"overlay": false, "ext4": false, "nfs": false, "bind": true, "tmpfs": true, "proc": true, "sysfs": true, "cgroup": true, "devpts": true, "mqueue": true,
 	} {
-		_, err := (&Container{members: []*member{withMount(specs.Mount{Type: fsType, Source: "/data"}, transit.Container{})}}).Files()
+		_, err := (&Container{members: []*member{withMount(specs.Mount{Type: fsType, Source: "/data"}, transit.Container{})}}).Files(files.NewMounts())
 		if o, refused := errors.AsType[*files.Obstacle](err); refused == moves || refused && !o.EvenCold() {
 			t.Errorf("%s: %v", fsType, err)
 		}
@@ -64,7 +64,7 @@ func TestAMountWhoseFilesWouldStayBehindIsRefused(t *testing.T) {
 func TestAColdMoveCopiesOnlyWhatTheRuntimeDoesNotMakeAgain(t *testing.T) {
 	for source, copied := range map[string]bool{"/lib/id/userdata/secrets/key": true, "/run/id/userdata/hosts": false} {
 		m := withMount(specs.Mount{Type: "bind", Source: source}, transit.Container{Private: []string{"/at"}})
-		trees := must((&Container{members: []*member{m}, cold: true}).Files())
+		trees := must((&Container{members: []*member{m}, cold: true}).Files(files.NewMounts()))
 		if slices.ContainsFunc(trees, func(tree files.Tree) bool { return tree.Path == source }) != copied {
 			t.Errorf("%s: the trees are %v", source, trees)
 		}

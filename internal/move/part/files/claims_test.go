@@ -40,9 +40,9 @@ func TestAnArrivalClaimsItsPathBothWays(t *testing.T) {
 	for _, paths := range [][2]string{{"", ""}, {"", "/sub"}, {"/sub", ""}} {
 		all := sites(t, t.TempDir(), Tree{Kind: Bind}, "a", "b", "c")
 		at := func(s *site, path string) *site {
-			trees, _ := s.task.Trees()
+			trees, _ := s.task.Trees(NewMounts())
 			trees[0].Path += path
-			s.task.Trees = func() ([]Tree, error) { return trees, nil }
+			s.task.Trees = func(Mounts) ([]Tree, error) { return trees, nil }
 			return s
 		}
 		fill(t, all[0].dir+paths[0])

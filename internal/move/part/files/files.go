@@ -56,7 +56,7 @@ type Task struct {
 	// Ledger is where its records on this machine are kept.
 	Ledger Ledger
 	// Trees returns a container's trees. A target calls it once, when every Bind is in place.
-	Trees func() ([]Tree, error)
+	Trees func(Mounts) ([]Tree, error)
 	// Recorder is set instead for a program, which sees all the machine's files.
 	Recorder *Recorder
 	// Machine is the directory of a container's machine, in which programs tell what they use.

@@ -19,7 +19,9 @@ func layers(t *testing.T, options string, image ...string) (a, b *site) {
 	for _, s := range []*site{a, b} {
 		upper := fill(t, s.dir+".upper")
 		mount(t, "overlay", s.dir, "overlay", 0, "lowerdir="+lower+",upperdir="+upper+",workdir="+fill(t, s.dir+".work")+options)
-		s.task.Trees = func() ([]Tree, error) { return []Tree{{Key: "root", Path: s.dir, Upper: upper, Kind: Layer}}, nil }
+		s.task.Trees = func(Mounts) ([]Tree, error) {
+			return []Tree{{Key: "root", Path: s.dir, Upper: upper, Kind: Layer}}, nil
+		}
 	}
 	return a, b
 }

@@ -260,7 +260,9 @@ func TestALayerIsWrittenThroughTheTargetsOverlay(t *testing.T) {
 		for _, s := range []*site{a, b} {
 			upper := fill(t, s.dir+".upper")
 			mount(t, "overlay", s.dir, "overlay", 0, "lowerdir="+image+",upperdir="+upper+",workdir="+fill(t, s.dir+".work")+options)
-			s.task.Trees = func() ([]Tree, error) { return []Tree{{Key: "root", Path: s.dir, Upper: upper, Kind: Layer}}, nil }
+			s.task.Trees = func(Mounts) ([]Tree, error) {
+				return []Tree{{Key: "root", Path: s.dir, Upper: upper, Kind: Layer}}, nil
+			}
 			options = ""
 		}
 		shell(t, a.dir, "rm etc/gone; chmod 600 etc/mode; rm -r opaque dir; mkdir opaque; echo >opaque/new; echo >dir; mv moved there; echo >late/new; echo >brief")
@@ -315,7 +317,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		top := fill(t, t.TempDir(), "data/", "", "outside/x", "safe")
 		before := picture(t, top+"/outside")
-		r := NewReceiver(Task{Ledger: Ledger(top + "/ledgers/task"), Trees: func() ([]Tree, error) { return []Tree{{Path: top + "/data", Kind: Own}}, nil }})
+		r := NewReceiver(Task{Ledger: Ledger(top + "/ledgers/task"), Trees: func(Mounts) ([]Tree, error) { return []Tree{{Path: top + "/data", Kind: Own}}, nil }})
 		_ = r.Receive(t.Context(), bytes.NewReader(encode(append([]message{{op: opRegion, flags: flagPrivate}}, all...)...)), false)
 		must(t, r.Discard())
 		alike(t, before, picture(t, top+"/outside"))

@@ -133,7 +133,8 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 // NewReceiver begins an arrival. It must end with Keep, Discard or Release, or else with [Ledger.Recover].
 func NewReceiver(task Task) *Receiver {
 	r := &Receiver{
-		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
+		task: task, began: time.Now(), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
+		trees:   sync.OnceValues(func() ([]Tree, error) { return task.Trees(NewMounts()) }),
 		arrived: map[string]*arrived{}, asides: map[uint64]string{}, needs: map[uint64]need{}, hidden: map[string]string{}, declined: map[string]bool{},
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(),
 	}

@@ -144,7 +144,7 @@ func sites(t fataler, top string, tree Tree, names ...string) []*site {
 		tree.Key, tree.Path = "data", top+"/machine/data"
 		s.task = Task{
 			Ledger: Ledger(top + "/ledgers-" + name + "/task"), Processes: func() ([]int, error) { return nil, nil },
-			Trees: func() ([]Tree, error) { return []Tree{tree}, nil },
+			Trees: func(Mounts) ([]Tree, error) { return []Tree{tree}, nil },
 		}
 		all = append(all, s)
 	}

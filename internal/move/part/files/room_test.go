@@ -51,7 +51,7 @@ func TestASurveyTellsWhereTheFilesAre(t *testing.T) {
 	if a.enter(); inMemory(fill(t, a.dir, "table", noise(0, 2*minRoomClaim))) {
 		return
 	}
-	trees, _ := a.task.Trees()
+	trees, _ := a.task.Trees(NewMounts())
 	for _, apart := range []bool{false, true} {
 		if apart {
 			mount(t, "tmpfs", a.task.Ledger.dir(), "tmpfs", 0, "")
@@ -71,7 +71,7 @@ func TestEveryPageThatArrivesInATmpfsIsAllocatedByItsTree(t *testing.T) {
 	a, b := pair(t, Tree{Kind: Own})
 	mount(t, "tmpfs", b.dir, "tmpfs", 0, "")
 	var allocated uint64
-	b.task.Trees = func() ([]Tree, error) {
+	b.task.Trees = func(Mounts) ([]Tree, error) {
 		return []Tree{{Key: "data", Path: b.dir, Kind: Own, Allocate: func(f *os.File, start, length int64) error {
 			before, _ := fstat(f)
 			err := Allocate(f, start, length)

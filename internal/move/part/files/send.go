@@ -155,17 +155,18 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (_ *pass, 
 		Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(),
 		writable: map[inode]bool{}, mapped: map[inode]bool{}, mappers: map[inode][]int{}, areas: map[int]map[inode][]*procfs.ProcMap{},
 	}
-	// Each table of mounts waits for a lock that the whole machine shares, so they are all read at once.
+	// A table of mounts waits for a lock that the whole machine shares, so the processes are read meanwhile.
+	mounts := NewMounts()
 	var trees []Tree
 	var tables errgroup.Group
 	defer func() { _ = tables.Wait() }() // after another failure
 	tables.Go(func() (err error) {
-		p.mounts, err = readMounts()
+		p.mounts, err = mounts.table()
 		return err
 	})
 	if s.task.Recorder == nil {
 		tables.Go(func() (err error) {
-			trees, err = s.task.Trees()
+			trees, err = s.task.Trees(mounts)
 			return err
 		})
 	}

@@ -20,9 +20,16 @@ type View struct {
 	ours, theirs func() (mountTable, error)
 }
 
+// Mounts are the machine's, as one round sees them. The table grows with the host's containers, and each read of it waits for
+// a lock that the whole machine shares, so the round and all its views read it once.
+type Mounts struct{ table func() (mountTable, error) }
+
+// NewMounts returns those that the machine has at their first use.
+func NewMounts() Mounts { return Mounts{sync.OnceValues(readMounts)} }
+
 // NewView returns the view of a process.
-func NewView(pid int) View {
-	return View{top: fmt.Sprintf("/proc/%d/root", pid), ours: sync.OnceValues(readMounts), theirs: sync.OnceValues(func() (mountTable, error) {
+func NewView(pid int, machines Mounts) View {
+	return View{top: fmt.Sprintf("/proc/%d/root", pid), ours: machines.table, theirs: sync.OnceValues(func() (mountTable, error) {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
 		if err != nil {
 			return nil, err
