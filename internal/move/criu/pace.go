@@ -38,12 +38,12 @@ func (r round) timeFor(bytes uint64) time.Duration {
 	return time.Duration(float64(r.took) * float64(bytes) / float64(max(r.bytes, 1)))
 }
 
-// restGrowth is for a quiet round. The next one stays quiet if the task writes at the same rate.
-func (r round) restGrowth() time.Duration {
+// restAfter lengthens the rest that came before a quiet round. The next round stays quiet if the task writes at the same rate.
+func (r round) restAfter(last time.Duration) time.Duration {
 	if r.bytes <= tinyBytes {
-		return tinyGrowth
+		return tinyGrowth * last
 	}
-	return 2
+	return 2 * last
 }
 
 // A pace decides what follows each of a copier's rounds.
@@ -101,7 +101,7 @@ func (p *pace) after(r round) (next plan) {
 		next.rest = max(leastRest, r.took-p.onLink(r.bytes)) // so that looking for changes takes half a core at most
 	}
 	if p.ready && next.rest > 0 && r.bytes <= quietBytes {
-		next.rest = max(next.rest, min(r.restGrowth()*p.rest, longestRest))
+		next.rest = max(next.rest, min(r.restAfter(p.rest), longestRest))
 	}
 	if p.rest = next.rest; r.early {
 		p.early += r.took + next.rest
