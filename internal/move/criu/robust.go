@@ -1,15 +1,17 @@
 package criu
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/procmaps"
 )
 
 // When a thread ends, Linux marks each mutex in its robust list as abandoned. A move always ends one of two copies that have
@@ -81,10 +83,10 @@ func findRobustLists(pid int, matches func(robustList) bool) ([]robustList, erro
 
 // mapsSharedFile reports whether a process has a shared mapping of a file that another host could open.
 func mapsSharedFile(pid int) (bool, error) {
-	maps, err := readProc(procPath(pid, "maps"))
-	for line := range bytes.Lines(maps) {
-		fields := bytes.Fields(line)
-		if len(fields) > 5 && fields[1][3] == 's' && fields[5][0] == '/' && !bytes.HasSuffix(line, []byte(" (deleted)\n")) {
+	maps, err := procmaps.Named(pid)
+	for line := range strings.Lines(maps) {
+		fields := strings.Fields(line)
+		if len(fields) > 5 && fields[1][3] == 's' && fields[5][0] == '/' && !strings.HasSuffix(line, " (deleted)\n") {
 			return true, nil
 		}
 	}

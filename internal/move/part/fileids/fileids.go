@@ -19,6 +19,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/procmaps"
 )
 
 // An ID is a file's st_dev and st_ino.
@@ -37,14 +39,25 @@ type area struct {
 	name   string
 }
 
-// areasOf reads the first thread's list, since a dump covers some of the process's own files.
 func areasOf(pid int) ([]area, error) {
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/maps", pid))
+	maps, err := os.ReadFile(procmaps.Path(pid))
 	if err != nil {
 		return nil, err
 	}
+	return parseAreas(pid, string(maps))
+}
+
+func namedAreasOf(pid int) ([]area, error) {
+	maps, err := procmaps.Named(pid)
+	if err != nil {
+		return nil, err
+	}
+	return parseAreas(pid, maps)
+}
+
+func parseAreas(pid int, maps string) ([]area, error) {
 	var all []area
-	for line := range strings.Lines(string(maps)) {
+	for line := range strings.Lines(maps) {
 		f := strings.SplitN(line, " ", 6) // the range, rights, offset, device, inode and name
 		if len(f) < 6 {
 			return nil, fmt.Errorf("process %d has the area %q", pid, line)

@@ -9,6 +9,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+
+	"perch.example/perch/internal/linux/procmaps"
 )
 
 // The loaders of glibc and musl know each library by its ID, and dlopen returns a loaded one that has the new file's. A copy may
@@ -36,12 +39,13 @@ const (
 type process struct {
 	pid    int
 	memory *os.File
-	areas  []area
+	// areas lists them all at its first call.
+	areas func() ([]area, error)
 }
 
 func openProcess(pid, access int) (*process, error) {
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/task/%[1]d/mem", pid), access, 0)
-	return &process{pid: pid, memory: memory}, err
+	return &process{pid: pid, memory: memory, areas: sync.OnceValues(func() ([]area, error) { return areasOf(pid) })}, err
 }
 
 func (p *process) close() { _ = p.memory.Close() }
@@ -99,25 +103,43 @@ func (p *process) firstEntry() (uint64, error) {
 }
 
 // eachLibrary visits the entries whose files are mapped, each with that file's area, until visit has had enough.
-func (p *process) eachLibrary(first uint64, size int, visit func(at uint64, entry []byte, file area) (enough bool, _ error)) (err error) {
-	if p.areas, err = areasOf(p.pid); err != nil {
+func (p *process) eachLibrary(first uint64, size int, visit func(at uint64, entry []byte, file area) (enough bool, _ error)) error {
+	list, err := os.Open(procmaps.Path(p.pid))
+	if err != nil {
 		return err
 	}
+	defer func() { _ = list.Close() }()
 	for at, n := first, 0; at != 0 && n < mostEntries; n++ {
 		entry := p.read(at, size)
 		var public linkMap
 		if _, err := binary.Decode(entry, binary.LittleEndian, &public); err != nil {
 			return nil // The task has damaged its list, and that is no concern of a move's.
 		}
-		i, _ := slices.BinarySearchFunc(p.areas, public.Dynamic+1, func(a area, end uint64) int { return cmp.Compare(a.end, end) })
-		if i < len(p.areas) && p.areas[i].start <= public.Dynamic && p.areas[i].hasFile() {
-			if enough, err := visit(at, entry, p.areas[i]); enough || err != nil {
+		file, err := p.areaAt(list, public.Dynamic)
+		if err != nil {
+			return err
+		}
+		if file.hasFile() {
+			if enough, err := visit(at, entry, file); enough || err != nil {
 				return err
 			}
 		}
 		at = public.Next
 	}
 	return nil
+}
+
+// areaAt returns at least the bounds and the name of one, or the zero value. It lists all the areas only if the kernel cannot find one.
+func (p *process) areaAt(list *os.File, address uint64) (area, error) {
+	if a, err := procmaps.At(list, address); err == nil {
+		return area{pid: p.pid, start: a.Start, end: a.End, name: a.Name}, nil
+	}
+	all, err := p.areas()
+	i, _ := slices.BinarySearchFunc(all, address+1, func(a area, end uint64) int { return cmp.Compare(a.end, end) })
+	if i == len(all) || all[i].start > address {
+		return area{}, err
+	}
+	return all[i], nil
 }
 
 func (id ID) bytes() []byte {
@@ -171,10 +193,14 @@ func FindLoader(pid int) (found Loader, _ error) {
 			found = Loader{first, uint64(offset)}
 		}
 		byFields = cmp.Or(byFields, offsetInGlibc(at, entry))
-		if byFields == 0 && slices.ContainsFunc(p.areas, area.isMusl) {
-			byFields = offsetInMusl(entry, p.areas)
+		if err != nil || found.First != 0 || byFields != 0 {
+			return found.First != 0, err
 		}
-		return found.First != 0, err
+		areas, err := p.areas()
+		if slices.ContainsFunc(areas, area.isMusl) {
+			byFields = offsetInMusl(entry, areas)
+		}
+		return false, err
 	})
 	if found.First == 0 && byFields != 0 {
 		found = Loader{first, byFields}

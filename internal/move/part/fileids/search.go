@@ -119,7 +119,7 @@ func (s *Search) listAreas() (shared, heaps []area, _ error) {
 	seen := map[part]bool{}
 	s.cachesStat = map[int]bool{}
 	for _, pid := range s.PIDs {
-		areas, err := areasOf(pid)
+		areas, err := namedAreasOf(pid)
 		if err != nil && !hasVanished(err) {
 			return nil, nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
+	"perch.example/perch/internal/linux/procmaps"
 )
 
 // A hold is a process's descriptor, mapping or working directory.
@@ -36,7 +37,8 @@ type hold struct {
 //
 // The list is exact only if the process has stopped. It can miss a mapping that mremap moves, or that mprotect divides.
 func holdsOf(process string, skipPrivate bool) []hold {
-	return holdsAmong(descriptorsOf(process).each, process, skipPrivate, new(privateHolds))
+	maps, _ := os.ReadFile(process + "/maps") // or it has ended
+	return holdsAmong(descriptorsOf(process).each, process, string(maps), skipPrivate, new(privateHolds))
 }
 
 // descriptorsOf returns the first thread's list, since a dump may cover the process's own.
@@ -70,7 +72,7 @@ type privateHolds struct{ sync.Map }
 // A privateMapping is a file as the list of a process's mappings shows it, in one mount namespace.
 type privateMapping struct{ mounts, device, number, path string }
 
-func holdsAmong(eachDescriptor func(func(link spot) error) error, process string, skipPrivate bool, known *privateHolds) (all []hold) {
+func holdsAmong(eachDescriptor func(func(link spot) error) error, process, maps string, skipPrivate bool, known *privateHolds) (all []hold) {
 	add := func(link spot) error {
 		path, err := link.readlink()
 		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
@@ -88,7 +90,6 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 	}
 	_ = eachDescriptor(add)
 	_ = add(spot{dir: atCwd, name: process + "/cwd"})
-	maps, _ := os.ReadFile(process + "/maps")
 	type mappedFile struct {
 		device, number string
 		shared         bool
@@ -98,7 +99,7 @@ func holdsAmong(eachDescriptor func(func(link spot) error) error, process string
 	if !skipPrivate {
 		mounts, _ = os.Readlink(process + "/ns/mnt") // or it has ended
 	}
-	for line := range strings.Lines(string(maps)) {
+	for line := range strings.Lines(maps) {
 		f := strings.SplitN(line, " ", 6) // the range, rights, offset, device, inode and path
 		if len(f) < 6 || f[4] == "0" {
 			continue
@@ -157,7 +158,8 @@ func holdsOfAll(pids []int) []hold {
 func holdsOfOwn(pid int, known *privateHolds) []hold {
 	writable := sync.OnceValues(func() (map[uint64]bool, error) { return inodes.WritableMappings(pid) })
 	descriptors := func(visit func(spot) error) error { return eachButSockets(pid, visit) }
-	all := holdsAmong(descriptors, fmt.Sprint("/proc/", pid), false, known)
+	maps, _ := procmaps.Named(pid) // or it has ended
+	all := holdsAmong(descriptors, fmt.Sprint("/proc/", pid), maps, false, known)
 	for i := range all {
 		h := &all[i]
 		if h.sharedAt != 0 && !h.writes {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/procmaps"
 )
 
 const (
@@ -52,12 +54,12 @@ func (c Code) Exists() bool { return c.spans != nil }
 
 // FindCode reads each file that a process runs, unless it has done so before.
 func FindCode(pid int) (Code, error) {
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	maps, err := procmaps.Named(pid)
 	if err != nil {
 		return Code{}, err
 	}
 	var areas []*procfs.ProcMap
-	for line := range strings.Lines(string(maps)) { // A freeze asks this of every process, so only the areas of code are parsed.
+	for line := range strings.Lines(maps) { // A freeze asks this of every process, so only the areas of code are parsed.
 		if _, rights, _ := strings.Cut(line, " "); len(rights) < 4 || rights[2:4] != "xp" {
 			continue
 		}
