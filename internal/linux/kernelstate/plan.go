@@ -62,16 +62,19 @@ func newPlan(c *compiler) (*plan, error) {
 }
 
 // write makes the entries, in the order of their keys.
-func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
+func (r *Reader) write(w *walker, pid int, threads []uint64, earlier Earlier) error {
 	p := r.plan
 	w.earlier, w.earlierEntries = earlier.entries, earlier.entries
 	leader := w.value(threads[0], p.task.leader)
 	w.leader = object{leader, bytes.Clone(w.read(leader, p.thread.size))}
 	w.pidNamespace, w.pidLevel = p.pids.namespace(w, p.task.pid.in(w.leader.raw))
 	w.entry(Key{Class: Process}, p.process, leader)
+	p.listDescriptors(w)
+	areas := r.beginAreas(w, pid, earlier)
 	p.writeThreads(w, threads)
-	p.listDescriptors(w) // An area may be known by its descriptor.
-	p.writeAreas(w, areas)
+	if err := r.finishAreas(w, areas); err != nil {
+		return err
+	}
 	var readers sync.WaitGroup
 	r.readSetsAhead(w, earlier, &readers)
 	r.writeDescriptors(w, earlier)
@@ -91,6 +94,7 @@ func (r *Reader) write(w *walker, threads, areas []uint64, earlier Earlier) {
 			w.out.files = slices.DeleteFunc(w.out.files, func(f File) bool { return f.entry >= i })
 		}
 	}
+	return nil
 }
 
 // prefetchMembers copies ahead what a pointer in each of a batch of structures leads to, and returns those addresses.
@@ -150,17 +154,4 @@ func (p *plan) writeThreads(w *walker, threads []uint64) {
 			w.entry(thread.key, p.thread, thread.address)
 		}
 	})
-}
-
-func (p *plan) writeAreas(w *walker, areas []uint64) {
-	for batch := range slices.Chunk(areas, batchSize) {
-		w.memory.release()
-		w.memory.prefetch(batch, p.area.size)
-		for _, area := range batch {
-			w.entry(Key{Area, w.value(area, p.vma.start), w.value(area, p.vma.end)}, p.area, area)
-			if w.options.NotesShares {
-				p.noteSharedArea(w, area)
-			}
-		}
-	}
 }

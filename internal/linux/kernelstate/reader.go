@@ -1,6 +1,7 @@
 package kernelstate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -175,15 +176,12 @@ func (r *Reader) Retake(pid int, s *Snapshot, options Options, earlier Earlier) 
 	if err != nil {
 		return fmt.Errorf("list the threads of process %d: %w", pid, err)
 	}
-	// Aimed at one thread, this iterator starts again each time that it has finished, and so never ends.
-	areas, err := peek.OfProcess[uint64](r.areaLister, pid)
-	if err != nil {
-		return fmt.Errorf("list the memory areas of process %d: %w", pid, err)
-	}
-	if len(threads) == 0 || len(areas) == 0 {
+	if len(threads) == 0 {
 		return ErrGone
 	}
-	if err := r.withWalker(s, options, func(w *walker) { r.write(w, threads, areas, earlier) }); err != nil {
+	var unwritten error
+	err = r.withWalker(s, options, func(w *walker) { unwritten = r.write(w, pid, threads, earlier) })
+	if err := cmp.Or(err, unwritten); err != nil {
 		return err
 	}
 	s.id, s.schema = rand.Uint64()|1, r.plan.schema

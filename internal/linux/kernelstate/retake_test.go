@@ -46,3 +46,22 @@ func TestRetakeSeesEveryChangeAmongIdleConnections(t *testing.T) {
 		t.Error("no connection counts as plain")
 	}
 }
+
+func TestAreasThatAHelperReadsAreTheSame(t *testing.T) {
+	s := startPython(t, t.TempDir())
+	s.run(`kept += [mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=1 + i % 2 * 2) for i in range(1000)]`)
+	var earlier, later, alone Snapshot
+	s.stop()
+	check(t, s.reader.Take(s.pid, &earlier, Options{}))
+	s.resume()
+	s.run(`del kept[::7]; kept.append(mmap.mmap(os.open(sys.executable, os.O_RDONLY), 4096, prot=1))`)
+	s.stop()
+	check(t, s.reader.Retake(s.pid, &later, Options{}, Earlier{Snapshot: &earlier}))
+	check(t, s.reader.Take(s.pid, &alone, Options{}))
+	if len(earlier.entries) < manyEntries || len(later.entries) != len(alone.entries) {
+		t.Fatalf("the snapshots have %d, %d and %d entries", len(earlier.entries), len(later.entries), len(alone.entries))
+	}
+	if found := Compare(&alone, &later, Frozen); len(found) > 0 {
+		t.Error("they differ:", listing(found))
+	}
+}
