@@ -67,6 +67,7 @@ type moverStart struct {
 func runMover() error {
 	runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), maxMoverThreads)))
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // the agent that reads its errors may go
+	dropChildSignals()
 	if err := unix.CloseRange(lineFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
 	}

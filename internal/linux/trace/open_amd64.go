@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/node/sched"
 )
 
 // OpenIn has a running process make a call that opens a file, and takes that file from it. The process runs on unharmed
@@ -28,6 +29,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	tracing.Lock()
 	defer tracing.Unlock()
 	err = spare.Thread(func() error {
+		_ = sched.PromptThread() // The process waits whenever this thread does.
 		var all group
 		defer func() {
 			for _, t := range all {
@@ -76,8 +78,8 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 			g.giveUp(slow)
 		}
 	}()
-	settle := func(t Thread) error {
-		err := t.settle(deadline, outside, &stacks)
+	settle := func(t Thread, sleepers *sleeperSearch) error {
+		err := t.settle(deadline, outside, &stacks, sleepers)
 		if errors.Is(err, errRunning) && !isEnding(int(t)) { // The stop then fails.
 			slow = append(slow, t)
 		}
@@ -87,7 +89,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 		}
 		return err
 	}
-	if err := settle(Thread(pid)); err != nil {
+	if err := settle(Thread(pid), nil); err != nil {
 		return 0, err
 	}
 	seen := map[int]bool{pid: true}
@@ -104,13 +106,19 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 				failure = err
 			}
 		}
+		sleepers := searchSleepers(len(*g)-settled, outside)
 		for _, t := range (*g)[settled:] {
-			err := settle(t)
+			err := settle(t, sleepers)
 			if err == nil {
 				stopped++
 			} else if slices.Contains(slow, t) || !isEnding(int(t)) {
 				failure = cmp.Or(failure, err)
 			}
+		}
+		if err := sleepers.finish(); errors.Is(err, ErrInHandler) {
+			inHandler = err
+		} else {
+			failure = cmp.Or(failure, err)
 		}
 		if failure != nil {
 			return 0, failure
@@ -150,7 +158,7 @@ func isEnding(tid int) bool {
 }
 
 // settle waits for a stop that holds no signal back, and that is outside some code.
-func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) error {
+func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, sleepers *sleeperSearch) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
 		return err
@@ -160,6 +168,9 @@ func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader) er
 	}
 	if err := t.finishTransfer(&regs); err != nil {
 		return err
+	}
+	if sleepers.take(t, &regs) {
+		return t.repeatIn(&regs, Call.IsEndless)
 	}
 	err := t.leave(outside, stacks, deadline, &regs)
 	if err != nil && !errors.Is(err, ErrInHandler) {

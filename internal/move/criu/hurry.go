@@ -4,11 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/cgroup"
 	"perch.example/perch/internal/move/priority"
+	"perch.example/perch/internal/node/heap"
 	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/mover"
 )
@@ -17,10 +18,20 @@ import (
 // be done on a host whose cgroups have no weights. See journal/container-rack.md.
 const freezeNice = -15
 
+const (
+	// freezeSlice has the scheduler run a thread as soon as it wakes. A weight alone would leave it waiting for up to 3 ms, until
+	// the slice of whatever has the core is over, and a freeze wakes threads dozens of times in a row.
+	freezeSlice = 300 * time.Microsecond
+	// freezeGarbage is more than a JVM's last rounds and its freeze allocate. A collection would take a core or two from them.
+	freezeGarbage = 16 << 20
+)
+
 // An urgency is a move's claim on the host's cores, from its turn to freeze until it has ended.
 type urgency struct {
 	cgroups []string // the paths of the task's
-	relax   func()   // nil unless the mover has a freeze's weight
+	// byStandby says that a standby carries the task.
+	byStandby bool
+	relax     func() // nil unless the mover has a freeze's weight
 }
 
 // begin comes at the task's turn, so that neither the last round nor the call that freezes the task waits for a core.
@@ -33,10 +44,15 @@ func (u *urgency) begin(t mover.Task) {
 	if err != nil || usual.Nice <= freezeNice || t.Cold { // whose new process would inherit it
 		return
 	}
-	setNice(os.Getpid(), freezeNice)
-	lighten := u.relax
+	slice := uint64(freezeSlice)
+	if !u.byStandby { // A process that CRIU restores could inherit it.
+		slice = usual.Runtime
+	}
+	schedule(freezeNice, slice)
+	lighten, collect := u.relax, heap.Postpone(freezeGarbage)
 	u.relax = func() {
-		setNice(os.Getpid(), usual.Nice)
+		schedule(usual.Nice, usual.Runtime)
+		collect()
 		lighten()
 	}
 }
@@ -51,15 +67,15 @@ func (u *urgency) end() {
 
 // findCgroups notes those in which some trees run, or will be restored.
 func (u *urgency) findCgroups(w Workload, trees []Tree) {
-	u.cgroups = nil
+	u.cgroups, u.byStandby = nil, false
 	if c, is := w.(*Container); is {
 		for _, m := range c.members {
-			u.cgroups = append(u.cgroups, m.cpuCgroup())
+			u.cgroups, u.byStandby = append(u.cgroups, m.cpuCgroup()), m.byStandby
 		}
 		return
 	}
 	for _, tree := range trees {
-		u.cgroups = append(u.cgroups, cpuCgroupOf(max(tree.Root, tree.restorer)))
+		u.cgroups = append(u.cgroups, priority.CgroupOf(max(tree.Root, tree.restorer)))
 	}
 }
 
@@ -69,22 +85,23 @@ func (m *member) cpuCgroup() string {
 	if path := m.runtime.CgroupPath(m.Config); path != "" {
 		return path
 	}
-	if path := cpuCgroupOf(m.root); strings.HasSuffix(filepath.Base(path), m.ID) {
+	if path := priority.CgroupOf(m.root); strings.HasSuffix(filepath.Base(path), m.ID) {
 		return path
 	}
 	return ""
-}
-
-// cpuCgroupOf returns the path of a process's, or nothing.
-func cpuCgroupOf(pid int) string {
-	all, _ := cgroup.Of(pid) // a failure costs only time
-	c, _ := all.CPU()
-	return c.Path
 }
 
 // raiseTask puts the task's own threads first, until lower is called. That must come before the task runs, since a program
 // may size itself by its cgroup's weight.
 func (u *urgency) raiseTask() (lower func()) { return priority.Raise(u.cgroups) }
 
+// raiseForStop also lifts the cgroups that the task shares with others, until lower is called.
+func (u *urgency) raiseForStop() (lower func()) { return priority.RaiseParents(u.cgroups) }
+
 // setNice costs only time if it fails. CRIU gives each thread that it restores its own.
 func setNice(pid int, nice int32) { _ = sched.Change(pid, func(a *unix.SchedAttr) { a.Nice = nice }) }
+
+// schedule changes all this process's threads, and costs only time if it fails.
+func schedule(nice int32, slice uint64) {
+	_ = sched.Change(os.Getpid(), func(a *unix.SchedAttr) { a.Nice, a.Runtime = nice, slice })
+}

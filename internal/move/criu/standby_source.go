@@ -8,11 +8,13 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/linux/procmaps"
 	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/part/sqlite"
 	"perch.example/perch/internal/move/standby"
@@ -48,6 +50,8 @@ type standbyDeparture struct {
 	sizer    *precopy.Sizer
 	// segments are those that its surroundings last had.
 	segments []int
+	// awaitMemory is set in the freeze, and returns once the lists of robust mutexes have been hidden.
+	awaitMemory func() error
 	// out is where the source writes, which is another stream in each part of the move.
 	out struct{ io.Writer }
 }
@@ -65,6 +69,7 @@ func planDeparture(host standbyHost, tree Tree, company *standby.Company) (*stan
 	}
 	d := &standbyDeparture{workload: workload, sizer: precopy.NewSizer(tree.memoryLimit)}
 	d.options = standby.SourceOptions{Streams: workload.streams(), Company: company, BeforeRepair: workload.hold}
+	d.options.AwaitMemory = func() error { return d.awaitMemory() }
 	_, d.options.Contained = host.(*Container)
 	d.options.Alone = !d.options.Contained
 	d.options.CarriesSegments = d.options.Contained && !sameFile(procPath(tree.Root, "ns/ipc"), "/proc/thread-self/ns/ipc")
@@ -155,22 +160,28 @@ func (d *standbyDeparture) copier(tree Tree) copier {
 func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sender, sendRest func() error) error {
 	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
-	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) }); err != nil {
+	lower := p.urgency.raiseForStop()
+	err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) })
+	var lowering sync.WaitGroup
+	defer lowering.Wait()
+	lowering.Go(lower)
+	if err != nil {
 		return mover.Fallback(err)
 	}
 	stamp.At("source: stopped")
 	if err := p.watchSignals(t); err != nil {
 		return err
 	}
-	if err := p.hideRobustLists(out); err != nil {
-		return err
-	}
 	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).measure(*tree) }); err != nil {
 		return err
 	}
+	defer p.departures.shareMaps()()
 	var own, shared errgroup.Group
+	hideLists := sync.OnceValue(func() error { return p.hideRobustLists(out) })
+	shared.Go(hideLists)
 	for i, d := range p.departures {
 		tree := p.trees[i]
+		d.awaitMemory = hideLists
 		own.Go(stamped("source: last round sent", func() error { return d.sendLastRound(tree, out) }))
 		shared.Go(func() error { return sendFootprint(d.sizer.Footprint(), tree, out) })
 		own.Go(stamped("source: surroundings sent", func() error { return d.sendSurroundings(tree, out) }))
@@ -202,6 +213,21 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 		return mover.Obstacle{Reason: "files that the task watches changed while it was frozen", Remedy: "try again", Passing: true}
 	}
 	return nil
+}
+
+// shareMaps has the steps of a freeze share one list of each stopped process's areas, until end is called.
+func (all departures) shareMaps() (end func()) {
+	var ends []func()
+	for _, d := range all {
+		for _, pid := range d.source.Stopped() {
+			ends = append(ends, procmaps.Share(pid))
+		}
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
 }
 
 func (all departures) haveFileEvents() bool {

@@ -133,12 +133,23 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 	giveUp := p.arrivals.awaitAll(streams)
 	var jobs errgroup.Group
 	var lastRounds []*backlog
+	var unreceived error
+	received := make(chan struct{})
 	for i, a := range p.arrivals {
 		lastRound := newBacklog()
 		streams[standbyStream(p.trees[i])], lastRounds = lastRound.fill, append(lastRounds, lastRound)
-		jobs.Go(func() error { return a.finish(lastRound) })
+		jobs.Go(func() error {
+			return a.finish(lastRound, func() error {
+				<-received // The source's footprint is among the images.
+				if unreceived != nil {
+					return unreceived
+				}
+				return finishMemory(p.images(p.trees[i]), a.processes, a.loaders)
+			})
+		})
 	}
-	unreceived := p.receive(state, streams)
+	unreceived = p.receive(state, streams)
+	close(received)
 	stamp.At("target: received")
 	giveUp(cmp.Or(unreceived, errors.New("the source has left a stream out")))
 	for _, lastRound := range lastRounds {
@@ -150,9 +161,6 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 	}
 	for i, a := range p.arrivals {
 		p.trees[i].Root = a.pid
-		if err := finishMemory(p.images(p.trees[i]), a.processes, a.loaders); err != nil {
-			return mover.Fallback(err)
-		}
 	}
 	defer stamp.At("target: completed")
 	if err := p.applyRules(t); err != nil {
@@ -205,8 +213,9 @@ func (all arrivals) awaitAll(streams readers) (giveUp func(error)) {
 	}
 }
 
-// finish applies the last round, and leaves the standby to its workload. So the copy outlives this process.
-func (a *standbyArrival) finish(lastRound io.Reader) error {
+// finish applies the last round, and leaves the standby to its workload. So the copy outlives this process. finishMemory runs beside
+// the last of that.
+func (a *standbyArrival) finish(lastRound io.Reader, finishMemory func() error) error {
 	if a.in.lend(lastRound, a.ended) {
 		return errors.New("the standby's last round was cut short")
 	}
@@ -218,16 +227,21 @@ func (a *standbyArrival) finish(lastRound io.Reader) error {
 		return err
 	}
 	stamp.Detail("target: translated")
+	for id, pid := range a.standby.PIDs() {
+		a.processes = append(a.processes, precopy.Process{PID: pid, OwnID: id})
+	}
+	// That puts parents first, unless the ids have wrapped. The order only decides who gets spare room.
+	slices.SortFunc(a.processes, func(a, b precopy.Process) int { return cmp.Compare(a.OwnID, b.OwnID) })
+	return atOnce(a.handOver, finishMemory)
+}
+
+// handOver has the workload hold the finished standby in the place of its tracer.
+func (a *standbyArrival) handOver() error {
 	if err := a.workload.hold(); err != nil {
 		return err
 	}
 	stamp.At("target: held")
 	finished := a.standby
-	for id, pid := range finished.PIDs() {
-		a.processes = append(a.processes, precopy.Process{PID: pid, OwnID: id})
-	}
-	// That puts parents first, unless the ids have wrapped. The order only decides who gets spare room.
-	slices.SortFunc(a.processes, func(a, b precopy.Process) int { return cmp.Compare(a.OwnID, b.OwnID) })
 	a.standby, a.subscribes = nil, finished.Subscribes()
 	return finished.Release()
 }

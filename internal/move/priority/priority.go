@@ -4,7 +4,8 @@
 //  1. A mover's process calls [Enter], and from then on has a cgroup of its own at the top of the hierarchy. Joining a cgroup
 //     waits for an RCU grace period, which is longer than a short freeze, whereas changing a weight takes microseconds.
 //  2. That cgroup is light, except under [Hurry]: while the task is frozen, or may be waiting for the mover.
-//  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt.
+//  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt. [RaiseParents] lifts those
+//     above them while the threads stop.
 //  4. [Sweep] undoes what a killed mover has left.
 //
 // No function reports a failure, which costs only time. journal/host-schedule.md has the measurements.
@@ -51,6 +52,7 @@ type group struct {
 
 	mu      sync.Mutex
 	hurries int
+	raised  []*[]string // the paths of each raise that has yet to be lowered
 }
 
 // own is this process's, or nil if it has none.
@@ -65,6 +67,9 @@ func Enter() {
 	const tries = 3 // since a sweep may take a cgroup that is not yet locked
 	for try := 0; own == nil && try < tries; try++ {
 		own = newGroup(root)
+	}
+	if own != nil {
+		keepFreezerActive(own.Path)
 	}
 }
 
@@ -139,12 +144,32 @@ func (g *group) count(change int) {
 	}
 }
 
-// Raise puts the cgroups with some paths before their siblings, and their parents too, until lower is called. Calls may not
-// overlap. Whichever mover has raised a shared parent lowers it.
-func Raise(paths []string) (lower func()) {
-	g := own
-	paths = withParents(paths)
-	if g == nil || !g.note(paths) {
+// Raise puts the cgroups with some paths before their siblings, and their parents too, until lower is called. Whichever mover has
+// raised a shared parent lowers it.
+func Raise(paths []string) (lower func()) { return own.raise(withParents(paths)) }
+
+// RaiseParents is Raise for all the parents of some cgroups, even those at the top, and not for the cgroups themselves, whose weights
+// a running task could read. It is only for the moment in which a task's threads are stopped. Each of them needs a core for that,
+// and the mover has nothing to do until the last has had one.
+func RaiseParents(paths []string) (lower func()) {
+	var parents []string
+	for _, path := range paths {
+		for path = filepath.Dir(path); filepath.IsAbs(path) && path != "/" && !slices.Contains(parents, path); path = filepath.Dir(path) {
+			parents = append(parents, path)
+		}
+	}
+	return own.raise(parents)
+}
+
+// CgroupOf returns the path of the cgroup that has a process's weight, or nothing.
+func CgroupOf(pid int) string {
+	all, _ := cgroup.Of(pid) // a failure costs only time
+	c, _ := all.CPU()
+	return c.Path
+}
+
+func (g *group) raise(paths []string) (lower func()) {
+	if g == nil || len(paths) == 0 || !g.remember(&paths) {
 		return func() {}
 	}
 	var raised []cgroup.Cgroup
@@ -157,13 +182,36 @@ func Raise(paths []string) (lower func()) {
 		for _, c := range raised {
 			_ = c.Lower() // it has gone
 		}
-		g.note(nil)
+		g.forget(&paths)
 	}
 }
 
-// note reports whether it has recorded the cgroups for a sweep.
-func (g *group) note(paths []string) bool {
-	return unix.Fsetxattr(int(g.lock.Fd()), raisedAttribute, []byte(strings.Join(paths, "\n")), 0) == nil
+// remember reports whether it has recorded some cgroups for a sweep.
+func (g *group) remember(paths *[]string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.raised = append(g.raised, paths)
+	if !g.note() {
+		g.raised = g.raised[:len(g.raised)-1]
+		return false
+	}
+	return true
+}
+
+func (g *group) forget(paths *[]string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.raised = slices.DeleteFunc(g.raised, func(other *[]string) bool { return other == paths })
+	g.note()
+}
+
+// note writes the attribute, and reports whether it could.
+func (g *group) note() bool {
+	var all []string
+	for _, paths := range g.raised {
+		all = append(all, *paths...)
+	}
+	return unix.Fsetxattr(int(g.lock.Fd()), raisedAttribute, []byte(strings.Join(all, "\n")), 0) == nil
 }
 
 // withParents leaves out a parent at the top. That has all the host's tasks, which would then compete with the mover.
@@ -206,8 +254,9 @@ func sweep(c cgroup.Cgroup) {
 		for path := range strings.SplitSeq(string(noted[:n]), "\n") {
 			_ = c.At(path).Lower() // it has gone
 		}
-		dead.note(nil)
+		dead.note()
 	}
+	removeFrozen(c.Path)
 	_ = c.SetWeight(c.OrdinaryWeight()) // for a CRIU that has outlived the mover, and keeps the cgroup
 	cgroup.Set{c}.Remove()
 }

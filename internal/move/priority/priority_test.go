@@ -35,6 +35,9 @@ func playMover(task string) {
 		func() { Hurry()() },
 		func() { lower() },
 		func() { relax() },
+		func() { lower = RaiseParents([]string{task}) },
+		func() { Raise([]string{task})() },
+		func() { lower() },
 	} {
 		lines.Scan()
 		step()
@@ -99,6 +102,15 @@ func (r *rig) kill() {
 	Sweep()
 }
 
+// killAndAwaitSweep allows for another process's sweep, which may come first, and holds the lock until it has finished.
+func (r *rig) killAndAwaitSweep() {
+	r.kill()
+	if dir, err := os.Open(r.mover.Dir()); err == nil {
+		r.must(unix.Flock(int(dir.Fd()), unix.LOCK_EX))
+		r.must(dir.Close())
+	}
+}
+
 func (r *rig) weight(c cgroup.Cgroup) int {
 	r.Helper()
 	weight, err := c.Weight()
@@ -149,14 +161,37 @@ func TestAWeightThatTheOwnerSetsInAFreezeStays(t *testing.T) {
 func TestAKilledMoverLeavesNoWeightRaised(t *testing.T) {
 	r := newRig(t)
 	r.step()
-	r.kill()
-	// Another process's sweep may have come first, and holds the lock until it has finished.
-	if dir, err := os.Open(r.mover.Dir()); err == nil {
-		r.must(unix.Flock(int(dir.Fd()), unix.LOCK_EX))
-		r.must(dir.Close())
-	}
+	r.killAndAwaitSweep()
 	r.taskHas(podWeight, containerWeight)
 	if _, err := os.Stat(r.mover.Dir()); err == nil {
 		t.Error("its cgroup is left")
+	}
+	if freezer, found := freezerTop(); found {
+		if _, err := os.Stat(freezer.At(r.mover.Path).Dir()); err == nil {
+			t.Error("its frozen cgroup is left")
+		}
+	}
+}
+
+func TestAStopRaisesEveryParentUntilItEndsOrItsMoverDies(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		r := newRig(t)
+		tasks, raised := r.pod.At(filepath.Dir(r.pod.Path)), r.mover.RaisedWeight()
+		for range 6 { // Another raise has come and gone within the stop.
+			r.step()
+		}
+		r.taskHas(raised, containerWeight)
+		if got := r.weight(tasks); got != raised {
+			t.Errorf("in the stop the top has %d", got)
+		}
+		if dies {
+			r.killAndAwaitSweep()
+		} else {
+			r.step()
+		}
+		r.taskHas(podWeight, containerWeight)
+		if got := r.weight(tasks); got != tasks.OrdinaryWeight() {
+			t.Errorf("after the stop the top has %d", got)
+		}
 	}
 }

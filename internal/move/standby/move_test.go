@@ -142,6 +142,21 @@ func TestAChangeAfterTheRoundsIsRefusedInTheFreeze(t *testing.T) {
 	k.ask()
 }
 
+func TestATaskStaysStoppedUntilItsCallerHasChangedItsMemory(t *testing.T) {
+	k := start(t, compile(t, "kinds"), "late-mdwe") // The freeze refuses it before it comes to the pages.
+	k.ask()
+	k.beforeFreeze = func() { k.ask() }
+	isAwaited := false
+	k.source.AwaitMemory = func() error {
+		isAwaited = strings.Contains(string(must(os.ReadFile(procPath(k.pid, "status")))), "(tracing stop)")
+		return nil
+	}
+	k.mustRefuse("of its memory")
+	if !isAwaited {
+		t.Error("the task ran on while its caller may have been writing to it")
+	}
+}
+
 // No kind knows of these. The first are the process's own, and are found before it is stopped.
 func TestTheWitnessFindsWhatNoKindLists(t *testing.T) {
 	program := compile(t, "kinds")

@@ -29,6 +29,7 @@ type (
 		CarriesSegments  bool
 		StreamsContents  bool
 		BeforeRepair     func() error
+		AwaitMemory      func() error
 	}
 	TargetOptions struct {
 		Launch     func(Identity) (int, error)

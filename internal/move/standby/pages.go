@@ -34,6 +34,11 @@ func (pageKind) send(s *Source) (err error) {
 	if s.tree.isTrial {
 		return nil
 	}
+	if s.frozen {
+		if err := s.options.awaitMemory(); err != nil {
+			return err
+		}
+	}
 	if s.changes, err = s.writes.Scan(s.private, s.emptied, s.frozen); err != nil {
 		return refuseUntracked(err)
 	}

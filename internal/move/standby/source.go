@@ -53,6 +53,15 @@ type SourceOptions struct {
 	// needs. From then until Freeze returns, the caller must see to it that its own death neither lets the process run nor
 	// leaves that mode on. Without it such a connection is refused.
 	BeforeRepair func() error
+	// AwaitMemory, unless it is nil, returns once the caller has made its last change to the frozen task's memory.
+	AwaitMemory func() error
+}
+
+func (o *SourceOptions) awaitMemory() error {
+	if o.AwaitMemory == nil {
+		return nil
+	}
+	return o.AwaitMemory()
 }
 
 // A Source is one running process's end of a move.

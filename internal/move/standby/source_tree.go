@@ -345,6 +345,7 @@ func (tree *SourceTree) Freeze() error {
 	}
 	err := tree.lineage.holds[tree.root.pid].do(tree.lastRound)
 	if err != nil {
+		_ = tree.options.awaitMemory() // The caller must not write to a task that runs.
 		tree.Thaw()
 	}
 	return err

@@ -109,15 +109,19 @@ func TestNoThreadIsStoppedInTheVDSO(t *testing.T) {
 }
 
 func TestNoThreadIsStoppedInAHandlerThatHasInterruptedTheVDSO(t *testing.T) {
-	k, _ := startContainer(t, 0, compile(t, "contained"), "handler-over-vdso")
-	k.expectKept()
-	source := must(k.engine.NewSource(k.pid, new(bytes.Buffer), k.source))
-	defer source.Close()
-	if err := source.Stop(); !errors.Is(err, trace.ErrInHandler) {
-		t.Fatalf("the stop ended with %v", err)
+	for _, kind := range []string{"handler-over-vdso", "handler-among-sleepers"} {
+		t.Run(kind, func(t *testing.T) {
+			k, _ := startContainer(t, 0, compile(t, "contained"), kind)
+			k.expectKept()
+			source := must(k.engine.NewSource(k.pid, new(bytes.Buffer), k.source))
+			defer source.Close()
+			if err := source.Stop(); !errors.Is(err, trace.ErrInHandler) {
+				t.Fatalf("the stop ended with %v", err)
+			}
+			k.expectKept()
+			check(source.Stop())
+		})
 	}
-	k.expectKept()
-	check(source.Stop())
 }
 
 // The engine reads what ptrace would give by itself, and so must agree with that.

@@ -18,11 +18,19 @@ const slice = 200 * time.Microsecond
 // Prompt asks for short time slices, for this process and what it starts. It then gets a busy core sooner, and no
 // larger a share of it. That needs no privilege. Linux before 6.12 ignores it.
 func Prompt() error {
-	return Change(os.Getpid(), func(a *unix.SchedAttr) {
-		if a.Policy == unix.SCHED_NORMAL {
-			a.Runtime = uint64(slice)
-		}
-	})
+	return Change(os.Getpid(), prompt)
+}
+
+// PromptThread is Prompt for the calling thread alone.
+func PromptThread() error {
+	const caller = "0"
+	return changeThread(caller, prompt)
+}
+
+func prompt(a *unix.SchedAttr) {
+	if a.Policy == unix.SCHED_NORMAL {
+		a.Runtime = uint64(slice)
+	}
 }
 
 // Change edits the attributes of each thread of a process. Threads that start later inherit them. One that starts

@@ -54,6 +54,7 @@ func FollowWrites(pid int) (*Writes, error) {
 		return nil, err
 	}
 	defer priority.Hurry()()
+	defer priority.RaiseParents([]string{priority.CgroupOf(pid)})()
 	t.faults, err = openUserfault(pid)
 	if err != nil {
 		t.close()

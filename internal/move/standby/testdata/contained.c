@@ -443,6 +443,17 @@ static void handler_over_vdso(void) {
 	}
 }
 
+static void *sleep_for_good(void *unused) {
+	for (;;) pause();
+}
+
+// So many sleeping threads are searched beside their tracer.
+static void handler_among_sleepers(void) {
+	pthread_t sleeper;
+	for (int i = 0; i < 40; i++) CHECK(!pthread_create(&sleeper, 0, sleep_for_good, 0));
+	handler_over_vdso();
+}
+
 static sigset_t only(int signal) {
 	sigset_t set;
 	sigemptyset(&set);
@@ -673,6 +684,7 @@ int main(int argc, char **argv) {
 	KIND(blocked_transfers);
 	KIND(clock_reader);
 	KIND(handler_over_vdso);
+	KIND(handler_among_sleepers);
 	KIND(vdso_functions);
 	KIND(takes_vdso_place);
 	KIND(sleeping_threads);
