@@ -298,3 +298,25 @@ func TestAGarbledPipeFailsItsReader(t *testing.T) {
 		r.Close()
 	}
 }
+
+// A flush would otherwise wait for the next heartbeat.
+func TestAReceiptIsDueAsSoonAsAFlushHasBeenRead(t *testing.T) {
+	r := &Reader{ctx: t.Context(), receiptDue: newBell(), receiptAt: receiptBytes}
+	const frames = receiptBytes/maxFrame + 1 // The usual receipt comes just before.
+	for i := range uint64(frames) {
+		_ = r.addSocketed(newFrame(i*maxFrame, maxFrame)) // The reads show a failure.
+	}
+	_ = r.addSocketed(newFrame(frames*maxFrame, 0))
+	isDue := false
+	for range frames {
+		if _, err := r.Read(make([]byte, maxFrame)); err != nil {
+			t.Fatal(err)
+		}
+		if isDue = len(r.receiptDue) > 0; isDue {
+			<-r.receiptDue
+		}
+	}
+	if !isDue {
+		t.Error("no receipt is due")
+	}
+}

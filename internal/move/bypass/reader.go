@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -34,8 +35,9 @@ type Reader struct {
 	pipeEnd  error
 	socketed []*frame
 	progress receipt
-	// receiptAt is the offset at which the next receipt is due.
+	// A receipt is due at the offset receiptAt, and at each of flushes.
 	receiptAt uint64
+	flushes   []uint64
 
 	// current is the frame that Read is copying from, and unread is the rest of its data.
 	current *frame
@@ -136,7 +138,9 @@ func takeFrom(queue *[]*frame, offset uint64) *frame {
 }
 
 func (r *Reader) noteProgress() {
-	if r.progress.taken >= r.receiptAt {
+	reached, _ := slices.BinarySearch(r.flushes, r.progress.taken+1)
+	r.flushes = r.flushes[reached:]
+	if reached > 0 || r.progress.taken >= r.receiptAt {
 		r.receiptAt = r.progress.taken + receiptBytes
 		r.receiptDue.ring()
 	}
@@ -197,7 +201,7 @@ func (r *Reader) addSocketed(f *frame) error {
 	}
 	r.progress.frames++
 	if f.size == 0 {
-		r.receiptAt = min(r.receiptAt, f.offset)
+		r.flushes = append(r.flushes, f.offset)
 		r.noteProgress()
 		return nil
 	}
