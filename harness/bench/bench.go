@@ -104,6 +104,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Report, e
 			return nil, err
 		}
 	}
+	c.say("judge the history")
 	if c.report.Report, err = judge.Judge(c.plan, run); err != nil {
 		return nil, fmt.Errorf("judge the history: %w", err)
 	}

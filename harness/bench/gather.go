@@ -35,6 +35,7 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 	for _, host := range c.layout.All(scenario.Host) {
 		run.Hosts = append(run.Hosts, c.fleet.addresses.Locator(c.layout.Number(host)))
 	}
+	c.say("read the nodes' counters")
 	usages, err := ask[machine.Usage](ctx, c.fleet, "Measure", machine.None{})
 	if err != nil {
 		return err
@@ -45,6 +46,7 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 			return err
 		}
 	}
+	c.say("read the store's table")
 	if run.Table, err = c.readTable(ctx); err != nil {
 		c.say("the store cannot be read at the end: %v", err)
 	}
@@ -52,6 +54,7 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 		return err
 	}
 	c.store.Close()
+	c.say("stop the nodes, and read their journals")
 	var mu sync.Mutex
 	return c.fleet.each(ctx, func(ctx context.Context, i int, m *machine.Client) error {
 		if err := m.Call(ctx, "Finish", c.fleet.clocks.Offsets[i], nil); err != nil {

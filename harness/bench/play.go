@@ -65,6 +65,7 @@ func (c *coordinator) play(ctx context.Context) {
 	work.Go(func() { c.sample(ctx) })
 	<-running.Done()
 	work.Wait()
+	c.say("wait for the last echoes")
 	c.settle(ctx, patience)
 }
 

@@ -298,7 +298,8 @@ func (r *run) cores(first scenario.Node) int {
 	crowded := r.crowded()
 	switch {
 	case crowded && first.Role == scenario.Replica:
-		return 2
+		// A replica admits hosts in proportion to its cores, and idle ones cost it little: see journal/whole-fleet.md.
+		return max(2, runtime.NumCPU()/4)
 	case crowded:
 		return 1
 	case first.Role == scenario.Tasks:

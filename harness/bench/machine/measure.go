@@ -89,10 +89,21 @@ func survey(processes []*process, over time.Duration, f func(*process, node.Samp
 	}
 }
 
+// sampleAll adds up the processes' counts of streams that wait, and leaves each with its newest sample. It asks them
+// together, since on a busy machine each of hundreds may take all of samplePatience.
+func sampleAll(processes []*process) (pending int) {
+	var total atomic.Int64
+	_ = inParallel(processes, func(p *process) error { // which never fails
+		total.Add(int64(p.sample(samplePatience).Pending))
+		return nil
+	})
+	return int(total.Load())
+}
+
 // Pending returns how many streams still wait to send or for an echo.
 func (m *Machine) Pending(_ None, n *int) error {
 	return m.with(nil, func(r *run) error {
-		survey(r.living(scenario.Host, scenario.Tasks), 0, func(_ *process, s node.Sample) { *n += s.Pending })
+		*n = sampleAll(r.living(scenario.Host, scenario.Tasks))
 		return nil
 	})
 }
@@ -133,7 +144,10 @@ func (m *Machine) Footprints(over time.Duration, reply *map[scenario.Role]Footpr
 func (m *Machine) Measure(_ None, u *Usage) error {
 	return m.with(nil, func(r *run) error {
 		living := r.living(roles...)
-		survey(living, 0, func(p *process, _ node.Sample) { p.measure() })
+		sampleAll(living)
+		for _, p := range living {
+			p.measure()
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		*u = Usage{
