@@ -105,6 +105,8 @@ type Data struct {
 
 	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
 	Port uint8
+	// Via is not sent. Unless it is zero, it chooses the socket for an IP packet or an echo, in the place of Dst.
+	Via Via
 	// Waited is not sent. It is how long the packet lay in the queues of the host that is handling it.
 	Waited time.Duration
 }
@@ -118,7 +120,10 @@ func (m *Data) marks() (bucket int, class, shift uint8) {
 	if IsPooled(m) {
 		return NodeBucket(m.Origin), 0, m.Port
 	}
-	return Partner(Bucket(m.Dst)), m.class(), m.Port
+	if m.Via != 0 {
+		return m.Via.bucket(), m.class(), m.Port
+	}
+	return ViaTask(m.Dst).bucket(), m.class(), m.Port
 }
 
 func (m *Data) form() (f form) {
@@ -151,7 +156,7 @@ func (m *Data) form() (f form) {
 
 func (m *Data) code(c *coder) {
 	if c.reading {
-		m.Src.ID, m.Echo, m.Tenant, m.Port, m.Waited, m.Receipt = 0, 0, 0, 0, 0, DataReceipt{}
+		m.Src.ID, m.Echo, m.Tenant, m.Port, m.Via, m.Waited, m.Receipt = 0, 0, 0, 0, 0, 0, DataReceipt{}
 	}
 	f, low, high := m.form(), m.Src.ID&MaxShortID, [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
 	u8(c, &m.Flags)

@@ -72,6 +72,12 @@ func JoinTCP(earlier, later []byte, room int) (joined []byte, ok bool) {
 	return joined, true
 }
 
+// IsPlainAck reports whether a payload is a TCP segment between tasks that only acknowledges data which came in order.
+func IsPlainAck(payload []byte) bool {
+	s, plain := parsePlain(payload)
+	return plain && len(s.data) == 0 && WayOf(payload) == Between
+}
+
 const tcpSeqAt, tcpAckAt, tcpOffsetAt, tcpFlagsAt, tcpOptionsAt = 4, 8, 12, 13, 20
 
 // A plainSegment has no flag but ACK and PSH, and no option but timestamps. Its checksum is left to its receiver's

@@ -19,6 +19,17 @@ func Bucket(id addr.ID) int { return int(uint64(id) * 0x9e3779b97f4a7c15 >> (64 
 // the work for a single task.
 func Partner(bucket int) int { return bucket ^ 1 }
 
+// A Via names the bucket whose lane opens a packet. A receiver takes any task's packet from any lane. The zero Via names none.
+type Via uint8
+
+// ViaTask returns the usual one for a task's IP packets.
+func ViaTask(id addr.ID) Via { return Via(Partner(Bucket(id)) + 1) }
+
+// Next returns another, which is not a partner's.
+func (v Via) Next() Via { return Via((v.bucket()+2)%Buckets + 1) }
+
+func (v Via) bucket() int { return int(v) - 1 }
+
 // NodeBucket returns the bucket whose lane opens the pooled messages from a node, and seals those for it.
 func NodeBucket(node addr.Locator) int { return int(addr.Mix(0, uint64(node)) % Buckets) }
 

@@ -71,6 +71,7 @@
 //   - From 250 ms it is a jam, and the host's packets say so.
 //
 // The file size.go finds how long a datagram each way takes, and train.go routes the segments of one write together.
+// Quiet pairs share sends (sharing.go), on which acknowledgements and receipts ride (riders.go).
 //
 // Past these limits too, a lost packet waits for its transport.
 //

@@ -64,6 +64,7 @@ type Path struct {
 	budget     hostBudget
 	gauge      gauge
 	queue      queue
+	shared     sharedChannels
 
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old

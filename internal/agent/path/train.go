@@ -29,6 +29,7 @@ func (t *slot) SendMore(now time.Time, to addr.ID, payload []byte) {
 	}
 	p.earn(p.active)
 	t.countOut(p, payload)
+	p.sharing.count()
 	d.data.Number, d.data.Payload = p.number(p.active), payload
 	l.counters.DataPackets++
 	l.Send(d.host, &d.data)
@@ -39,7 +40,7 @@ func (l *Lane) depart(p *peer, m *wire.Data, a attempt) {
 	if w := a.way; w.host != 0 && a.routers == 0 && w.twins == [2]addr.Locator{} {
 		l.departure = departure{p, a.at, w.host, wire.Data{
 			Origin: m.Origin, Src: m.Src, Tenant: m.Tenant, Dst: m.Dst, Stamp: w.stamp, Epoch: w.epoch,
-			Jammed: m.Jammed, Port: m.Port, Payload: m.Payload,
+			Jammed: m.Jammed, Port: m.Port, Via: m.Via, Payload: m.Payload,
 		}}
 	}
 }
