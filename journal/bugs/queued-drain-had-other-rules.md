@@ -8,8 +8,10 @@ One was aborted because another drain was emptying one of its hosts just then: `
 **Cause.** The admission repeated one of a new drain's three checks, and took a conflict that would pass for a lasting one.
 
 **Fix.** `QueueWait` decides whether it waits: for the budget, or for such a drain. Otherwise it meets all of a new drain's checks, and begins or is aborted.
-An oversized drain is aborted only when no host is out and none is ahead of it, so its operator has until then to raise the budget. Letting it begin instead would break the budget's promise.
+An oversized drain is aborted once none is ahead of it, so its operator has until then to raise the budget. Letting it begin instead would break the budget's promise.
 
-**Tests.** `TestAQueuedDrainThatCouldNeverEndLetsTheNextBegin` and `TestAQueuedDrainWaitsForAnotherOfItsHost` fail without the fix.
+**Wrong guess:** that it could also wait until no host was out. A later independent test kept one host in a long repair, and the whole queue waited for that: `grown-rack-blocks-the-queue-while-a-host-is-in-repair`.
+
+**Tests.** `TestAQueuedDrainThatCouldNeverEndLetsTheNextBegin`, `TestADrainThatHasOutgrownTheBudgetDoesNotWaitForOtherHostsToReturn` and `TestAQueuedDrainWaitsForAnotherOfItsHost` fail without the fix.
 
 **Cost.** The rules need edition 6. Lowering the budget below a rack's size now ends that rack's queued drain at its turn.

@@ -145,6 +145,13 @@ func TestAQueuedDrainThatCouldNeverEndLetsTheNextBegin(t *testing.T) {
 	}
 }
 
+func TestADrainThatHasOutgrownTheBudgetDoesNotWaitForOtherHostsToReturn(t *testing.T) {
+	r := newRig(t, 10, 2)
+	second, _ := queueBehindADrain(r, state.StartDrain{})
+	r.do(&state.RegisterHost{Name: "new", Rack: "r1", Locator: 5000, Kinds: []string{kind}})
+	second.ends(state.Aborted)
+}
+
 func TestAQueuedDrainWaitsForAnotherOfItsHost(t *testing.T) {
 	r := newRig(t, 10, 2)
 	r.create(1, "h2")

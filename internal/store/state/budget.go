@@ -74,12 +74,7 @@ func (m *Machine) BudgetWait(d *Drain) string {
 	if budget == 0 || d.Deadline > 0 {
 		return ""
 	}
-	needed := 0
-	for _, h := range d.present(m) {
-		if h.inService() {
-			needed++
-		}
-	}
+	needed := countInService(d.present(m))
 	if needed == 0 {
 		return ""
 	}
@@ -92,6 +87,15 @@ func (m *Machine) BudgetWait(d *Drain) string {
 	return ""
 }
 
+func countInService(hosts []*Host) (count int) {
+	for _, h := range hosts {
+		if h.inService() {
+			count++
+		}
+	}
+	return count
+}
+
 // QueueWait returns why a queued drain must go on waiting, or "" if it is to begin or to fail now. It waits only for
 // something that can end, since it holds up every drain behind it.
 func (m *Machine) QueueWait(d *Drain) string {
@@ -100,7 +104,7 @@ func (m *Machine) QueueWait(d *Drain) string {
 		return why
 	}
 	hosts := d.present(m)
-	if why != "" && len(hosts) > int(m.scheduler.HostBudget) && m.HostsOut() == 0 && m.aheadOf(d) == nil {
+	if why != "" && countInService(hosts) > int(m.scheduler.HostBudget) && m.aheadOf(d) == nil {
 		return "" // It has outgrown the whole budget.
 	}
 	if why != "" || d.hasDeadline() {
