@@ -260,6 +260,8 @@ type Room struct {
 	Copies []Copy
 	// Busiest has the running tasks of that kind that have lately had many packets, those with the most first.
 	Busiest []addr.ID
+	// HeldUp has the moves that have waited some seconds for their targets to take more, and whose tasks still run.
+	HeldUp []addr.Revision
 }
 
 // A Copy is how far a source has got with a move.
@@ -269,8 +271,8 @@ type Copy struct {
 	Rounds     uint32
 }
 
-// MaxCopies and MaxBusiest fit in a Room together.
-const MaxCopies, MaxBusiest = 32, 32
+// MaxCopies, MaxBusiest and MaxHeldUp fit in a Room together.
+const MaxCopies, MaxBusiest, MaxHeldUp = 32, 32, 8
 
 // Type implements Message.
 func (*Room) Type() Type { return TypeRoom }
@@ -287,7 +289,10 @@ func (m *Room) code(c *coder) {
 			varint(c, &v.Left)
 			varint(c, &v.Rounds)
 		})
-		later(c, func() { list(c, &m.Busiest, u64) })
+		later(c, func() {
+			list(c, &m.Busiest, u64)
+			list(c, &m.HeldUp, u64)
+		})
 	})
 }
 

@@ -21,7 +21,7 @@ var _ = pin([]layout{
 	{&CheckReply{Assessment: Assessment{Engine: Engine{CRIU, "n"}}}, strings.Repeat("00", 40) + "02" + "00016e"},
 	{&CheckReply{Assessment: Assessment{MaxStall: 1, Stall: StallForecast{2, "c", "r"}}}, strings.Repeat("00", 43) + "0000000000000001" + "0000000000000002" + "000163" + "000172"},
 	{&Room{Incarnation: 1, Kind: []byte("k"), Free: Resources{2, 3}}, "0000000000000001" + "00016b" + "0203"},
-	{&Room{Busiest: []addr.ID{1}}, strings.Repeat("00", 15) + "0001" + "0000000000000001"},
+	{&Room{Busiest: []addr.ID{1}, HeldUp: []addr.Revision{2}}, strings.Repeat("00", 15) + "0001" + "0000000000000001" + "0001" + "0000000000000002"},
 	{&Handoff{Move: 1, Step: StepPrepare, Need: Resources{2, 3}, WantsTurn: true}, "0000000000000001" + "01" + "00000000" + "0203010000"},
 	{&Handoff{Move: 1, Step: StepReady, Later: true}, "0000000000000001" + "02" + "0100"},
 	// As release 0.4 sends them.
@@ -35,7 +35,7 @@ var _ = mustFit(
 	&Check{Needs: make([]byte, MaxNeeds)},
 	fullestReply(longestDetail), fullestReply(""), fullestForecast(),
 	&Room{
-		Kind: []byte(NamespaceKind), Free: Unlimited, Sent: math.MaxUint64, Busiest: make([]addr.ID, MaxBusiest),
+		Kind: []byte(NamespaceKind), Free: Unlimited, Sent: math.MaxUint64, Busiest: make([]addr.ID, MaxBusiest), HeldUp: make([]addr.Revision, MaxHeldUp),
 		Copies: slices.Repeat([]Copy{{Sent: MaxResource, Left: MaxResource, Rounds: math.MaxUint32}}, MaxCopies),
 	},
 )

@@ -8,6 +8,6 @@
 
 **Fix.** The leader counts that as half a failure of the target. It cost nothing.
 
-**What remains.** The task still loses its memory where the deadline is nearer than the source's timeout for a target that makes no progress. The leader cannot tell such a target from a move that waits for its turn.
+The task still lost its memory, until [the source named such a target early](cold-move-waits-for-a-hung-target-past-its-deadline.md).
 
 **Test.** `TestAColdMoveAvoidsTheHostAtWhichTimeRanOut` fails without the fix.

@@ -3,6 +3,7 @@ package handoff
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/wire"
@@ -25,7 +26,7 @@ func (k *Keeper) dropStream(mv *move, arrived func(*transfer.Sender) uint64) {
 }
 
 // describeCopies tells the leader how far this host's moves have got, and reports whether any is under way.
-func (k *Keeper) describeCopies(m *wire.Room) (underWay bool) {
+func (k *Keeper) describeCopies(now time.Time, m *wire.Room) (underWay bool) {
 	m.Sent = k.link.sent
 	for _, mv := range k.moves {
 		out := mv.out
@@ -46,6 +47,9 @@ func (k *Keeper) describeCopies(m *wire.Room) (underWay bool) {
 			expected = max(expected, out.sent+max(end, s.Len()))
 		}
 		c.Left = expected - min(expected, c.Sent)
+		if len(m.HeldUp) < wire.MaxHeldUp && k.isHeldUp(now, mv) {
+			m.HeldUp = append(m.HeldUp, mv.id)
+		}
 		m.Copies, underWay = append(m.Copies, c), underWay || mv.phase <= copying
 	}
 	slices.SortStableFunc(m.Copies, func(a, b wire.Copy) int { return cmp.Compare(b.Sent, a.Sent) })

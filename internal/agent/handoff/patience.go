@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	// StepPatience is how long a move may make no progress at either host before its source keeps the task.
 	StepPatience  = 30 * time.Second
 	progressEvery = StepPatience / 30
+	// A move whose target has taken nothing for heldUpAfter is named to the leader, which knows whether a deadline can wait.
+	heldUpAfter = 5 * time.Second
 )
 
 // patience tells a target's silence from the source's own deafness. A host that is flooded or short of CPU, and so
@@ -51,10 +54,18 @@ type stall struct {
 	remote uint32 // the target's latest Progress
 	seen   uint64
 	since  time.Time
+
+	// The stream has waited for the target since heldSince, unless that is zero, with its Progress at heldAt.
+	heldSince time.Time
+	heldAt    uint64
 }
 
+// progress leaves out the source's own while its stream waits for the target, since rounds that find nothing go on for ever.
 func (mv *move) progress() uint64 {
-	sum := uint64(mv.task.progress.Load()) + uint64(mv.out.stall.remote)
+	sum := uint64(mv.out.stall.remote)
+	if !mv.streaming() || !mv.out.stream.Waiting() {
+		sum += uint64(mv.task.progress.Load())
+	}
 	if mv.out.stream != nil {
 		sum += mv.out.stream.Progress()
 	}
@@ -69,6 +80,7 @@ func (k *Keeper) watchProgress(now time.Time, mv *move) {
 
 func (k *Keeper) checkProgress(now time.Time, mv *move) {
 	s, t := &mv.out.stall, mv.task
+	mv.noteHoldUp(now)
 	limit := StepPatience
 	if mv.cold && t.state == freezing {
 		limit += mv.out.assessment.StopTimeout
@@ -81,11 +93,34 @@ func (k *Keeper) checkProgress(now time.Time, mv *move) {
 		k.timers.Set(&s.timer, now.Add(progressEvery))
 	case mv.phase == assessing && t.state == running:
 		k.keep(now, mv, wire.CauseCheckpointFailed, "the task's check made "+detail)
-	case t.state == prepared || t.state == frozen || mv.streaming() && mv.out.stream.Waiting():
+	case mv.awaitsTarget():
 		k.keep(now, mv, wire.CauseTargetSlow, detail)
 	case mv.out.stream == nil:
 		k.keep(now, mv, wire.CauseCheckpointFailed, "a step of an earlier move has not ended")
 	default:
 		k.keep(now, mv, wire.CauseCheckpointFailed, detail)
 	}
+}
+
+// awaitsTarget reports whether a move's next step is its target's.
+func (mv *move) awaitsTarget() bool {
+	return mv.task.state == prepared || mv.task.state == frozen || mv.streaming() && mv.out.stream.Waiting()
+}
+
+// noteHoldUp goes by the stream alone, since a target reports progress for as long as it waits for a container runtime.
+func (mv *move) noteHoldUp(now time.Time) {
+	s, stream := &mv.out.stall, mv.out.stream
+	if mv.phase != asking || stream == nil || stream.Paced() || !mv.awaitsTarget() {
+		s.heldSince = time.Time{}
+		return
+	}
+	if passed := stream.Progress(); s.heldSince.IsZero() || passed != s.heldAt {
+		s.heldSince, s.heldAt = now, passed
+	}
+}
+
+// isHeldUp reports whether a move belongs in wire.Room.HeldUp.
+func (k *Keeper) isHeldUp(now time.Time, mv *move) bool {
+	since := mv.out.stall.heldSince
+	return mv.phase == asking && !since.IsZero() && now.Sub(since) >= heldUpAfter && version.Number(k.version.Load()) >= version.V8
 }

@@ -101,7 +101,7 @@ func (k *Keeper) measure(now time.Time) {
 func (k *Keeper) tellRoom(now time.Time, free wire.Resources) {
 	r := &k.room
 	m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free, Busiest: k.busiest(now)}
-	if k.describeCopies(m) {
+	if k.describeCopies(now, m) {
 		k.timers.Advance(&r.poll, now.Add(roomReportEvery))
 	}
 	if r.told = k.reporter.leader; r.told != 0 {

@@ -254,6 +254,9 @@ func (r *drainer) keepDeadline(now time.Time) {
 			}
 		}
 		r.timeCopies(now, s, tasks)
+		if r.drain.Deadline != 0 {
+			r.leaveHungTargets(now, s)
+		}
 		s.Hurried = false
 		for _, task := range tasks {
 			if a := r.known(task); r.outOfTime(now, s, a) {

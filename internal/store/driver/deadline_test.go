@@ -232,6 +232,33 @@ func TestAColdMoveKeepsItsTargetOnlyIfTheLiveCopyStillFlowed(t *testing.T) {
 	}
 }
 
+func TestADeadlineLeavesATargetThatHoldsAMoveUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts    int
+		deadline time.Duration
+		leaves   bool
+	}{
+		"for another host":           {3, 25 * time.Second, true},
+		"not if there is none":       {2, 25 * time.Second, false},
+		"not if the source can wait": {3, time.Minute, false},
+	} {
+		r := newRig(t, c.hosts, 1)
+		task := r.create(1, "h0")
+		r.freeze = time.Hour
+		r.allowCold()
+		d := r.drain(state.StartDrain{Deadline: c.deadline})
+		r.run(5 * time.Second)
+		first := r.m.MoveOf(task)
+		r.freeze = 0
+		r.hearRoomOf(r.hosts[0], wire.Room{Incarnation: r.hosts[0].incarnation, Kind: []byte(kind), HeldUp: []addr.Revision{first.ID}})
+		r.run(time.Second)
+		started := d.of(state.MoveStarted)
+		if left := len(started) == 2 && !started[1].Cold && started[1].To != first.To; left != c.leaves {
+			t.Errorf("%s: the moves were %+v", name, started)
+		}
+	}
+}
+
 func TestAllOfAHostsColdMovesRunSideBySide(t *testing.T) {
 	r := newRig(t, 3, 1)
 	r.freeze = 5 * time.Second

@@ -24,7 +24,9 @@ type hostRoom struct {
 	promised    wire.Resources
 	// estimated says that free may be too low, since spendPromise has changed it after the host's last report.
 	estimated bool
-	busiest   []addr.ID // as in wire.Room
+	// These are as in wire.Room.
+	busiest []addr.ID
+	heldUp  []addr.Revision
 	hostCopies
 }
 
@@ -58,7 +60,8 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 		room = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), hostCopies: hostCopies{sent: m.Sent, sentAt: now}}
 		l.room[h.ID] = room
 	}
-	room.free, room.estimated, room.busiest = m.Free, false, append(room.busiest[:0], m.Busiest...)
+	room.free, room.estimated = m.Free, false
+	room.busiest, room.heldUp = append(room.busiest[:0], m.Busiest...), append(room.heldUp[:0], m.HeldUp...)
 	l.hearCopies(now, h, room, m)
 	if r := l.drains[h.MovedBy()]; r != nil && isFirst { // a task that was left as unmovable may now turn out to move cold
 		r.replan(now, l.busiestFirst(h))
