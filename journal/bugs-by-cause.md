@@ -72,6 +72,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A moved program lost its routes in a link bounce](bugs/moved-task-loses-its-routes-in-a-bounce.md)
 - [Moves joined tasks in one directory, and parted those that shared one](bugs/moves-joined-and-parted-tasks.md)
 - [A name stood for a file, and an equal file for the same one](bugs/names-stood-for-files.md)
+- [A new leader opened all of a slow source's moves at once](bugs/new-leader-opens-every-move.md)
 - [No task could move to a machine that had the source's old address](bugs/old-address-on-another-machine.md)
 - [A CNI 0.3 DEL succeeded without the cluster's directory](bugs/old-cni-del-succeeds-without-the-cluster.md)
 - [An owed `discard` ended a live copy in the same epoch](bugs/owed-discard-kills-a-container-that-came-back.md)
@@ -122,6 +123,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 
 - [ADD took the address of a task that is no namespace](bugs/add-takes-a-go-tasks-address.md)
 - [After an upgrade or a restore, another machine could take a live host's name](bugs/another-machine-takes-a-live-name.md)
+- [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
 - [A cancelled drain gave tasks to a host that was switched off](bugs/cancelled-drain-gives-tasks-to-a-dead-host.md)
 - [A cancelled restore kept its copy](bugs/cancelled-restore-keeps-its-copy.md)
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
@@ -191,6 +193,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A queued drain was judged by other rules than a new one](bugs/queued-drain-had-other-rules.md)
 - [A quiet watch fell out of range, or stayed silent for ever](bugs/quiet-watch-falls-out-of-range.md)
 - [A rack's new deadline skipped a host that another drain had](bugs/racks-new-deadline-skips-a-host-that-another-drain-has.md)
+- [A raised threshold made a pod's second `kubectl apply` fail](bugs/raised-threshold-fails-a-second-apply-of-a-pod.md)
 - [Datagrams that a full socket dropped were not counted](bugs/receive-overflow-uncounted.md)
 - [Final refusals that the log never saw, and calls without a term](bugs/refusals-that-the-log-never-saw.md)
 - [A refused `host off` took effect when it was repeated](bugs/refused-host-off-takes-effect-later.md)
@@ -396,9 +399,11 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A command of `perch exec` gets Ctrl-C twice](bugs/exec-doubles-an-interrupt.md)
 - [TCP crawled behind an extension header, and a raised MTU lost packets](bugs/extension-headers-and-raised-mtu.md)
 - [A file that had lost its name, but not its count of links, held up a drain](bugs/file-that-lost-a-name-stops-a-drain.md)
+- [A twin's deletion in the foreground took a running pod's objects](bugs/foreground-deletion-of-a-twin.md)
 - [A full link's drops were counted as sent](bugs/full-link-drops-uncounted.md)
 - [A gateway whose device went down and up passed nothing, and said that it was ready](bugs/gateway-link-bounce.md)
 - [A handover that the API server refused stranded its pod](bugs/handover-is-first-tried-after-the-commit.md)
+- [An area that CRIU's process inherited takes in no new mapping](bugs/inherited-area-takes-in-no-new-mapping.md)
 - [`AI_ADDRCONFIG` hid every IPv4 name](bugs/ipv4-client-finds-no-name-with-addrconfig.md)
 - [A task lost IPv4 with an address of its own](bugs/ipv4-is-gone-after-an-address-is-removed.md)
 - [A server on 0.0.0.0 refuses its own task's IPv6 clients](bugs/ipv4-server-refuses-its-own-task.md)
@@ -596,6 +601,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [A router that went back to an earlier runtime directory trusted its old mark](bugs/router-revives-a-stale-mark.md)
 - [A router that a restore missed stayed unlisted](bugs/router-that-a-restore-missed-stays-unlisted.md)
 - [A task stayed listed as running after its program had ended on a missed host](bugs/second-agent-keeps-an-ended-task-running.md)
+- [A second restore fenced a host that ran beside its clone](bugs/second-restore-fences-the-original.md)
 - [A second restore fenced a live host in favour of one that was given up](bugs/second-restore-gives-a-name-to-a-given-up-host.md)
 - [A second restore can prefer a given-up host's copy to the restarted one](bugs/second-restore-prefers-a-given-up-copy.md)
 - [A second restore put a drained host back in service](bugs/second-restore-reopens-a-drained-host.md)
@@ -621,9 +627,11 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [A router that reached only the sender did not name the task's host](bugs/cut-off-router-names-no-host.md)
 - [Routers that were only cut off from the store stopped every move](bugs/cut-off-routers-stop-drains.md)
 - [A cut-off router's trace denied a running task](bugs/cut-off-routers-trace-denies-a-running-task.md)
+- [A deadline tried every cut host before its sound target](bugs/deadline-tries-every-cut-host-before-its-sound-target.md)
 - [A deleted task kept serving while its host was cut off from the replicas](bugs/deleted-task-keeps-serving.md)
 - [A dial just after a restart was told that the task was gone](bugs/dial-fails-after-a-restart.md)
 - [DNS gave a name's previous holder, or failed without a majority](bugs/dns-gives-the-previous-holder.md)
+- [With two gateways, an outside client's first request outwaited an outage](bugs/first-request-outwaits-an-outage-at-two-gateways.md)
 - [A host that was wrongly stated off went on answering for a minute](bugs/given-up-host-answers-for-a-minute.md)
 - [A host that was given up long ago was never fenced](bugs/given-up-host-is-never-fenced.md)
 - [One hung host kept other racks from being safe](bugs/hung-host-holds-up-other-drains.md)
@@ -648,6 +656,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [A replayed detour made a restarted router give an old name](bugs/replay-vouches-for-an-old-name.md)
 - [`status` called a stopped router serving](bugs/restart-gate-passes-dead-router.md)
 - [With the store down, restarting one of two routers ended DNS on both](bugs/restarted-router-ends-dns.md)
+- [A reverted witness revived a broken pin](bugs/reverted-witness-loses-a-commit.md)
 - [A host that missed a rotation was never fenced](bugs/rotation-leaves-a-second-copy.md)
 - [A stranded router relayed packets that it could have delivered](bugs/router-relays-into-a-black-hole.md)
 - [`perch run` and the CNI plugin went by a stale list of replicas](bugs/run-went-by-a-stale-list.md)
@@ -748,11 +757,13 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A `Checkpoint` that blocked kept its move open for ever](bugs/blocked-checkpoint-freezes-for-ever.md)
 - [A large state could not cross a round trip of 10 ms](bugs/checkpoint-over-distance.md)
 - [After a partition, a TCP sender slept at a window that had opened](bugs/closed-window-sleeps.md)
+- [A cold move waited for a hung target past its deadline](bugs/cold-move-waits-for-a-hung-target-past-its-deadline.md)
 - [A deadline dropped a spread that fitted](bugs/deadline-dropped-a-spread.md)
 - [A deadline misses most of a long outage (open)](bugs/deadline-misses-a-long-outage.md)
 - [A drain's deadline stood still while the store had no leader](bugs/deadline-stands-still-without-a-leader.md)
 - [A spread drain idled until its deadline forced cold moves](bugs/deadline-waited-for-a-spread.md)
 - [A drain gave every try to two hosts that could restore nothing](bugs/drain-tries-only-bad-targets.md)
+- [After a slow handshake, a segment that dies with a gateway waits five times as long (open)](bugs/gateways-death-after-a-slow-handshake.md)
 - [A gateway's short pause sent its traffic into another network](bugs/hiccup-sends-traffic-to-the-wrong-gateway.md)
 - [A jammed host kept a dead gateway](bugs/jammed-host-keeps-a-dead-gateway.md)
 - [One task's timer stopped every other timer of its host](bugs/late-timer-starves-its-host.md)
@@ -822,6 +833,7 @@ Input was taken in another meaning, or a message, the package or the manual said
 A test or a checker raised a false alarm, or excused too much.
 
 - [The audit broke on a seed where the product was right](bugs/audit-counts-time-without-a-majority.md)
+- [The benchmark skipped containers with unanswered writes, and lost tasks of its own](bugs/benchmark-skips-containers-with-unanswered-writes.md)
 - [The record checker called a due fence needless](bugs/checker-called-a-due-fence-needless.md)
 - [The record checker excused too much, and misread a stopping host](bugs/checker-excused-too-much.md)
 - [The record checker forgot writes whose outcome was unknown](bugs/checker-forgets-unknown-writes.md)
@@ -831,6 +843,7 @@ A test or a checker raised a false alarm, or excused too much.
 - [A gateway's test failed now and then, at a bind](bugs/gateway-test-bound-a-tentative-address.md)
 - [The benchmark passed a drain that killed its tasks](bugs/judge-passes-a-drain-that-kills.md)
 - [The benchmark's judge raises false alarms](bugs/judge-raises-false-alarms.md)
+- [`kestrel` took 200 s to start its hosts, and gave no report](bugs/kestrel-gives-no-report.md)
 - [One test failed without root](bugs/ledger-test-needed-root.md)
 - [A test of long freezes measured the machine's spare CPU](bugs/long-freeze-test-was-starved.md)
 - [The audit's first connections to outsiders got "network is unreachable"](bugs/outsider-is-unreachable-at-first.md)

@@ -27,9 +27,11 @@ backup-in-the-data-directory: guess
 bandwidth-with-a-decimal-comma-is-ten-times-more: interface
 batch-kills-every-replica: limit
 batches-outgrow-their-limits: limit
+benchmark-skips-containers-with-unanswered-writes: test
 blocked-checkpoint-freezes-for-ever: timer
 both-ends-close-and-never-end: race
 burst-after-quiet-is-dropped: limit
+busiest-task-leaves-last: missed-case
 cached-writes-miss-a-shared-server: not-carried
 call-fails-after-idle-minutes: platform
 cancelled-drain-gives-tasks-to-a-dead-host: missed-case
@@ -82,6 +84,7 @@ cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
 cold-move-starts-a-program-in-another-directory: platform
 cold-move-swaps-a-podman-secret: guess
+cold-move-waits-for-a-hung-target-past-its-deadline: timer
 cold-moves-stop-fails-a-health-check: side-effect
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
@@ -148,6 +151,7 @@ deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
 deadline-stands-still-without-a-leader: timer
 deadline-stops-only-64-containers-at-once: limit
+deadline-tries-every-cut-host-before-its-sound-target: partial-view
 deadline-waited-for-a-spread: timer
 deadline-waits-twice-for-a-hung-target: missed-case
 del-before-the-agent-leaves-the-task: guess
@@ -220,9 +224,11 @@ first-dial-hangs-after-a-restore: lost-history
 first-messages-reach-two-copies: race
 first-move-from-0-5-has-some-of-its-losses: releases
 first-move-from-0-6: releases
+first-request-outwaits-an-outage-at-two-gateways: partial-view
 flood-of-large-datagrams-delivers-none: limit
 flood-stalls-its-neighbours: limit
 flow-without-a-family: guess
+foreground-deletion-of-a-twin: platform
 forgotten-deletion-stops-a-found-task: lost-history
 founder-without-room: half-done
 freeze-fails-a-pods-liveness-probe: side-effect
@@ -243,6 +249,7 @@ gateway-bursts-and-floods: several
 gateway-lets-a-second-segment-overtake: missed-case
 gateway-link-bounce: platform
 gateway-test-bound-a-tentative-address: test
+gateways-death-after-a-slow-handshake: timer
 ghosts-touch-live-files: side-effect
 give-up-takes-a-host-that-is-back: lost-history
 give-up-takes-a-host-that-was-answering: lost-history
@@ -268,6 +275,7 @@ hot-task-storm-outlasts-its-moves: limit
 hung-host-holds-up-other-drains: partial-view
 identifier-issued-twice: lost-history
 idle-host-picks-the-wider-gateway: partial-view
+inherited-area-takes-in-no-new-mapping: platform
 inherited-descriptors-reserve-too-much: guess
 input-with-another-meaning: interface
 interrupted-podman-stop-pins-a-container: guess
@@ -280,6 +288,7 @@ joined-machines-in-a-rotation: half-done
 journal-of-a-volume-fills-the-first-disk: limit
 judge-passes-a-drain-that-kills: test
 judge-raises-false-alarms: test
+kestrel-gives-no-report: test
 key-replacement-surprised-its-operator: several
 killed-add-cancels-a-later-discard: half-done
 killed-checkpoint-takes-the-last-files: half-done
@@ -423,6 +432,7 @@ narrowed-way-hangs-tcp: missed-case
 nearly-full-tmpfs-is-rewritten-in-the-freeze: limit
 network-gives-out-another-tenants-address: missed-case
 network-records-looked-at-again: several
+new-leader-opens-every-move: guess
 new-rack-is-ignored: missed-case
 new-routers-outnumber-cut-off-ones: partial-view
 next-controller-forgets-turns: half-done
@@ -514,6 +524,7 @@ queued-drain-had-other-rules: missed-case
 quick-restores: lost-history
 quiet-watch-falls-out-of-range: missed-case
 racks-new-deadline-skips-a-host-that-another-drain-has: missed-case
+raised-threshold-fails-a-second-apply-of-a-pod: missed-case
 reachable-host-is-called-unreachable: guess
 reader-exhausts-the-leader: limit
 receive-overflow-uncounted: missed-case
@@ -592,6 +603,7 @@ retire-too-early-locks-out: missed-case
 retired-hosts-depose-leaders: limit
 retried-move-kills-the-task: race
 retries-keep-a-link-full: limit
+reverted-witness-loses-a-commit: partial-view
 revocation-followed-one-link: guess
 revocation-hit-the-wrong-machine: guess
 revocation-leaves-a-cut-off-host-listed-as-active: missed-case
@@ -638,6 +650,7 @@ second-fault-costs-a-second: timer
 second-hops-retry-deletes-what-its-twin-owns: guess
 second-jvm-pins-the-first: guess
 second-move-after-a-change-of-kernel: guess
+second-restore-fences-the-original: lost-history
 second-restore-gives-a-name-to-a-given-up-host: lost-history
 second-restore-prefers-a-given-up-copy: lost-history
 second-restore-reopens-a-drained-host: lost-history

@@ -62,28 +62,17 @@ bugs:
       A process outside a task writes to the source's stale copy of its file if it opens that file during the freeze or later. Stop such writers before a move.
     tests:
       - {package: internal/move/part/files, name: TestAWriterThatComesAfterTheFreezesLookLosesNothing}
-  - name: second-restore-fences-the-original
-    kind: lost data
-    text: >-
-      A restore can leave a host and its clone both with tasks, one as `NAME@ADDRESS`. A second restore, from a backup that knows neither, then fences the original. Take a backup after each restore.
-    tests:
-      - {package: internal/store/state, name: TestASecondRestoreKeepsTheTasksOfAHostAndOfItsClone}
   - name: reverted-witness-loses-a-commit
     kind: lost data
     text: >-
-      If a router's machine is reverted with its memory, and a replica returns with an old disk, commits that were made while another replica was away can vanish. Reboot a reverted machine before it reaches the network.
+      If fewer than three routers run, one's machine is reverted with its memory, and a replica returns with an old disk, commits that were made while another replica was away can vanish. Run three routers, and reboot a reverted machine before it reaches the network.
     tests:
-      - {package: internal/store/replica, name: TestARevertedWitnessRevivesNoBrokenPin}
+      - {package: internal/store/replica, name: TestARevertedWitnessOfTwoRevivesNoBrokenPin}
   - name: old-disks-serve-unnoticed
     kind: lost data
     text: >-
       If most replicas' disks are rolled back and no node remembers a later commit, later commits vanish without warning. A disk from when the store had one replica and no host can also confirm writes alone. Restore a backup instead, and destroy such images.
     scripts: [disks-go-back-in-time, old-disk-without-hosts-serves-alone]
-  - name: foreground-deletion-of-a-twin
-    kind: lost data
-    text: >-
-      If a client deletes the twin of a StatefulSet pod's second hop by its UID and in the foreground, objects that were given to that twin are deleted, though the pod lives. Delete in the background.
-    scripts: [foreground-deletion-of-a-twin-deletes-a-pods-objects]
   - name: cold-move-loses-a-podman-cp-into-a-mounted-directory
     kind: lost data
     text: >-
@@ -332,15 +321,16 @@ bugs:
     text: >-
       `podman rename` and `ctr container label` succeed during a copy, and the move undoes them. Repeat them on the target.
     scripts: [move-undoes-a-podman-rename]
-  - name: raised-threshold-fails-a-second-apply-of-a-pod
+  - name: inherited-area-takes-in-no-new-mapping
     kind: wrong answer
     text: >-
-      Perch raises a new pod's network liveness `failureThreshold` to 3, so applying a bare pod's manifest again is refused if it has less. Write 3 there.
-    scripts: [raised-threshold-fails-a-second-apply-of-a-pod]
+      After a live move under CRIU, an area that was copied ahead never merges with a later mapping over or beside it, as in the child of a `fork`. An `mremap` across both fails. Standbys are not affected.
+    tests:
+      - {package: tests/memory, name: TestAnAreaThatWasCopiedAheadTakesInANewMapping}
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if the routers restart in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/reference/operations.md#bad-disks).
+      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if a router restarts in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/reference/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang
@@ -419,11 +409,6 @@ bugs:
     text: >-
       If a process is killed in its freeze, the robust mutexes that it holds in a shared file are never marked as abandoned, so others wait for ever.
     scripts: [killed-holder-keeps-a-robust-mutex]
-  - name: dead-agent-keeps-a-running-container-from-being-killed
-    kind: crash or hang
-    text: >-
-      If the source's agent dies just as a container's freeze begins, the container may run on while its runtime cannot kill it or exec in it. Start the agent again.
-    scripts: [dead-agent-keeps-a-running-container-from-being-killed]
   - name: aborted-cold-move-leaves-failed-health-checks-that-end-the-container
     kind: crash or hang
     text: >-
@@ -811,12 +796,6 @@ bugs:
     text: >-
       A server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that. Move it cold.
     scripts: [forked-server-on-a-like-device-cannot-move]
-  - name: first-request-outwaits-an-outage-at-two-gateways
-    kind: other promise
-    text: >-
-      In a cluster with more than one gateway, an outside client's first request on a connection waits for the client's own timer if an outage or a gateway's death loses it. That can take as long as the outage did, or over 2 s.
-    tests:
-      - {package: internal/agent, name: TestOneOfTwoGatewaysResendsAnOpeningAfterAnOutage}
   - name: hiccup-of-two-gateways-resets-new-connections
     kind: other promise
     text: >-
@@ -832,3 +811,8 @@ bugs:
     text: >-
       After an interrupted `podman stop`, a container that serves on cannot move cold.
     scripts: [interrupted-podman-stop-bars-a-cold-move]
+  - name: gateways-death-after-a-slow-handshake-waits-3-s
+    kind: other promise
+    text: >-
+      If a TCP handshake with an outside host took over a third of a second, and a gateway's death then loses that host's first message, it waits five times as long as the handshake took. No byte is lost.
+    scripts: [gateways-death-after-a-slow-handshake-waits-3-s]
