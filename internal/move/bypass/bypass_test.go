@@ -185,6 +185,14 @@ func (g *rig) flush() (given bool) {
 	return given
 }
 
+// hasHeardOfPipesEnd reports whether the writer has left the socket, and a receipt has since confirmed every byte. That can
+// happen while only frames stall, since receipts count the pipe's bytes too.
+func (g *rig) hasHeardOfPipesEnd() bool {
+	g.w.mu.Lock()
+	defer g.w.mu.Unlock()
+	return g.w.socket == unusable && g.w.heard.taken == uint64(g.written)
+}
+
 func (g *rig) finish() {
 	g.flush()
 	g.w.Close()
@@ -214,7 +222,7 @@ func TestEveryByteArrivesWhateverBefallsTheSocket(t *testing.T) {
 				g.write(window / 4)
 				heal := fault(g)
 				g.write(after)
-				if g.flush() && heal != nil {
+				if g.flush() && heal != nil && !g.hasHeardOfPipesEnd() {
 					t.Error("a flush has ended by a socket that is stalled")
 				}
 				g.write(maxFrame)
