@@ -30,6 +30,8 @@ type copiers struct {
 	writes map[addr.ID]int
 	// began and froze have the tasks in order.
 	began, froze []addr.ID
+	engine       wire.Engine
+	prefaces     map[addr.ID]*transfer.Sender
 }
 
 type copierHost struct {
@@ -47,6 +49,7 @@ const gib, roundEvery = 1 << 30, time.Millisecond
 
 func newCopiers(t *testing.T) *copiers {
 	c := &copiers{rig: newRig(t), sizes: map[addr.ID]uint64{}, copying: map[addr.ID][2]addr.Locator{}}
+	c.prefaces = map[addr.ID]*transfer.Sender{}
 	c.cores = handoff.Cores{All: 4, Idle: 4}
 	c.converge = func(id addr.ID) time.Duration { return time.Duration(c.sizes[id]/gib) * 100 * time.Millisecond }
 	for _, h := range c.hosts {
@@ -69,7 +72,7 @@ func (c *copiers) move(id addr.ID, size uint64, from, to addr.Locator) {
 func (copierHost) MeasuredKind() string { return "sized" }
 
 func (h copierHost) Assess(_ context.Context, now time.Time, id addr.ID, _ addr.Locator, done Assessed) {
-	done(now, wire.Assessment{Size: wire.Resources{Memory: h.sizes[id]}})
+	done(now, wire.Assessment{Size: wire.Resources{Memory: h.sizes[id]}, Engine: h.engine})
 }
 
 func (copierHost) AssessArrival(context.Context, time.Time, addr.ID, addr.Locator, []byte, Assessed) {
@@ -91,7 +94,7 @@ func (h copierHost) Expect(now time.Time, port *Port, _ string) (Guest, error) {
 func (g *copier) PrepareOut(ctx context.Context, now time.Time, preface StateWriter, done Done) {
 	c, id := g.host.copiers, g.port.ID()
 	c.copying[id] = [2]addr.Locator{g.host.self, g.port.Peer()}
-	c.began = append(c.began, id)
+	c.began, c.prefaces[id] = append(c.began, id), preface.(*transfer.Sender)
 	converged, asked, turn := now.Add(c.converge(id)+5*roundEvery), false, false
 	var round timer.Timer
 	round.Fire = func(now time.Time) {
@@ -253,6 +256,35 @@ func TestATargetPausesPrefacesWhileAStateWaitsForItsLink(t *testing.T) {
 	c.hosts[hostA].guests[101].state = make([]byte, 1<<20)
 	if c.run(time.Second); !slices.Equal(slices.Compact(paused), []bool{false, true, false}) || !c.runsOn(hostB, 100) {
 		t.Error("the preface was not paused once, and let go on")
+	}
+}
+
+func TestSmallCopiesPauseBrieflyForAStandbysFreeze(t *testing.T) {
+	const frozen, small, large = 100, 101, 102
+	for freeze, wantPause := range map[time.Duration]time.Duration{20 * time.Millisecond: 20 * time.Millisecond, time.Second: 100 * time.Millisecond} {
+		c := newCopiers(t)
+		c.engine.Name, c.freeze = wire.Standby, freeze
+		c.converge = func(id addr.ID) time.Duration {
+			if id == frozen {
+				return 200 * time.Millisecond
+			}
+			return time.Hour
+		}
+		c.move(frozen, 1<<20, hostA, hostB)
+		c.move(small, 1<<20, hostA, hostC)
+		c.move(large, gib, hostA, hostC)
+		paused := map[addr.ID]time.Duration{}
+		for range 500 {
+			c.run(time.Millisecond)
+			for id, preface := range c.prefaces {
+				if preface.Paced() {
+					paused[id] += time.Millisecond
+				}
+			}
+		}
+		if len(c.prefaces) != 3 || len(paused) != 1 || (paused[small]-wantPause).Abs() > 5*time.Millisecond {
+			t.Errorf("beside a freeze of %v, %d copies paused so: %v", freeze, len(c.prefaces), paused)
+		}
 	}
 }
 

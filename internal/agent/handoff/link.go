@@ -27,6 +27,8 @@ type link struct {
 	line    []*move // those that are lined, with the largest first
 	timer   timer.Timer
 
+	clearing clearing
+
 	budget  transfer.Budget
 	yielded bool
 	rate    uint64 // the budget's

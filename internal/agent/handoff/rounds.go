@@ -32,6 +32,7 @@ func (p *Port) Converged(now time.Time, turn func()) {
 // endRounds is for a move that has its turns before both hosts have prepared.
 func (k *Keeper) endRounds(now time.Time, mv *move) {
 	mv.enter(closing)
+	k.clearLink(now, mv)
 	k.watchProgress(now, mv)
 	mv.out.turn()
 }

@@ -80,7 +80,7 @@ func (w *Copier) AllowBypassed(ctx context.Context) (limit uint64, err error) {
 	if err := until(ctx, &s.mu, s.unheld, func() bool {
 		limit = max(s.bypassed.allowed, s.bypassed.sent+ahead)
 		more, s.bypassed.allowed = more+limit-s.bypassed.allowed, limit
-		return !s.held || s.discard
+		return !s.isHeld() || s.discard
 	}); err != nil {
 		return 0, err
 	}

@@ -40,7 +40,8 @@ type Sender struct {
 	final   bool
 	trailer uint32
 	discard bool
-	held    bool
+	// held is the target's wish, and paused the source's own.
+	held, paused bool
 
 	bypassed bypassed
 	unheld   chan struct{} // wakes AllowBypassed
@@ -149,18 +150,25 @@ func (s *Sender) Progress() uint64 {
 }
 
 // Hold stops the writer, or lets it go on.
-func (s *Sender) Hold(held bool) {
+func (s *Sender) Hold(held bool) { s.setHold(&s.held, held) }
+
+// Pause is a second Hold, which is set and lifted apart from that.
+func (s *Sender) Pause(paused bool) { s.setHold(&s.paused, paused) }
+
+func (s *Sender) setHold(hold *bool, holds bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held && !held {
+	if *hold && !holds {
 		signal(s.room)
 		signal(s.unheld)
 	}
-	s.held = held
+	*hold = holds
 }
 
+func (s *Sender) isHeld() bool { return s.held || s.paused }
+
 // Paced reports whether the writer is held, or waiting for the Budget.
-func (s *Sender) Paced() bool { return s.held || s.paced.Load() > 0 }
+func (s *Sender) Paced() bool { return s.isHeld() || s.paced.Load() > 0 }
 
 // Waiting reports whether the stream needs an answer from the target to go on.
 func (s *Sender) Waiting() bool {
@@ -316,7 +324,7 @@ func (s *Sender) advance(index, taken uint64) {
 }
 
 func (s *Sender) hasRoom() bool {
-	if s.discard || s.held {
+	if s.discard || s.isHeld() {
 		return s.discard
 	} else if s.diverted {
 		return s.written < min(max(s.piped, s.confirmedBytes())+maxUnpiped, s.confirmedBytes()+maxDiverted)
