@@ -95,8 +95,8 @@ func (m *member) cpuCgroup() string {
 // may size itself by its cgroup's weight.
 func (u *urgency) raiseTask() (lower func()) { return priority.Raise(u.cgroups) }
 
-// raiseForStop also lifts the cgroups that the task shares with others, until lower is called.
-func (u *urgency) raiseForStop() (lower func()) { return priority.RaiseParents(u.cgroups) }
+// raiseParents also lifts the cgroups that the task shares with others, until lower is called.
+func (u *urgency) raiseParents() (lower func()) { return priority.RaiseParents(u.cgroups) }
 
 // setNice costs only time if it fails. CRIU gives each thread that it restores its own.
 func setNice(pid int, nice int32) { _ = sched.Change(pid, func(a *unix.SchedAttr) { a.Nice = nice }) }

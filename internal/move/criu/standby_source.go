@@ -160,7 +160,7 @@ func (d *standbyDeparture) copier(tree Tree) copier {
 func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sender, sendRest func() error) error {
 	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
-	lower := p.urgency.raiseForStop()
+	lower := p.urgency.raiseParents()
 	err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) })
 	var lowering sync.WaitGroup
 	defer lowering.Wait()

@@ -127,6 +127,7 @@ func (a *standbyArrival) receiveSurroundings(from io.Reader) error {
 
 // restoreStandbys is the restore of such a move.
 func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams readers) error {
+	defer p.urgency.raiseParents()() // The standby makes several calls for the mover.
 	for i, a := range p.arrivals {
 		streams[surroundingsStream(p.trees[i])] = a.receiveSurroundings
 	}

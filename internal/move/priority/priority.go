@@ -5,7 +5,7 @@
 //     waits for an RCU grace period, which is longer than a short freeze, whereas changing a weight takes microseconds.
 //  2. That cgroup is light, except under [Hurry]: while the task is frozen, or may be waiting for the mover.
 //  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt. [RaiseParents] lifts those
-//     above them while the threads stop.
+//     above them while the mover waits for those threads.
 //  4. [Sweep] undoes what a killed mover has left.
 //
 // No function reports a failure, which costs only time. journal/host-schedule.md has the measurements.
@@ -149,8 +149,8 @@ func (g *group) count(change int) {
 func Raise(paths []string) (lower func()) { return own.raise(withParents(paths)) }
 
 // RaiseParents is Raise for all the parents of some cgroups, even those at the top, and not for the cgroups themselves, whose weights
-// a running task could read. It is only for the moment in which a task's threads are stopped. Each of them needs a core for that,
-// and the mover has nothing to do until the last has had one.
+// a running task could read. It is only for moments in which the mover waits for the task's threads to get a core: while they
+// stop, and while a standby makes its last calls.
 func RaiseParents(paths []string) (lower func()) {
 	var parents []string
 	for _, path := range paths {

@@ -415,19 +415,23 @@ func (leaderKind) receive(t *Standby) error {
 	if !t.frozen {
 		return nil
 	}
-	// The directory may have come only with the last of the task's files.
-	if _, err := t.stub.call(t.founder, unix.SYS_CHDIR, t.stub.place([]byte(t.process.Directory))); err != nil {
+	first := t.threads[t.ownPID]
+	if err := first.Tiles.touch(t.stub, t.pid); err != nil {
 		return err
 	}
+	// The directory may have come only with the last of the task's files.
+	t.stub.add(unix.SYS_CHDIR, t.stub.place([]byte(t.process.Directory)))
 	if t.founder != t.pid {
+		if err := t.stub.run(t.founder); err != nil {
+			return err
+		}
 		if err := t.stub.exit(t.founder, 0); err != nil {
 			return err
 		}
 		delete(t.tids, t.founderID)
 		t.founder = t.pid
 	}
-	first := t.threads[t.ownPID]
-	if err := errors.Join(first.schedule(t.pid, &t.fresh), first.Tiles.touch(t.stub, t.pid)); err != nil {
+	if err := first.schedule(t.pid, &t.fresh); err != nil {
 		return err
 	}
 	first.Settings.apply(t.stub, &t.fresh.Settings)
