@@ -42,7 +42,7 @@ func prefetchLimit(firstRound uint64) int {
 	if firstRound <= margin {
 		return 0
 	}
-	return int(min(firstRound-margin, maxPrefetch))
+	return int(min(firstRound-margin, maxPrefetch)) &^ (prefetchStep - 1)
 }
 
 // A prefetcher reads a stream into memory until its own reader first asks for a byte. The memory is not on the heap, so
@@ -58,18 +58,48 @@ type prefetcher struct {
 	ended    bool  // Nothing more will be added to the buffer.
 	failure  error // of from
 
-	// Only the reader uses these.
+	// Only the reader uses these, and then the release.
 	read, freed int
 }
 
-// prefetch starts to read up to limit bytes. The caller reads the whole stream from the result, and then calls release.
+// spareBuffer keeps a mover's buffer for its next arrival. New pages would cost that several times as much as the copy, above
+// all in a virtual machine. The kernel may take the pages meanwhile, and counts them as free.
+var spareBuffer = make(chan []byte, 1)
+
+func takeBuffer() ([]byte, error) {
+	select {
+	case buffer := <-spareBuffer:
+		return buffer, nil
+	default:
+	}
+	buffer, err := unix.Mmap(-1, 0, maxPrefetch, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, err
+	}
+	// Ignore errors: either advice only saves time.
+	_, _ = unix.Madvise(buffer, unix.MADV_HUGEPAGE), unix.Madvise(buffer, unix.MADV_DONTFORK)
+	return buffer, nil
+}
+
+func returnBuffer(buffer []byte) {
+	select {
+	case spareBuffer <- buffer:
+	default:
+		_ = unix.Munmap(buffer) // It cannot fail for a whole mapping.
+	}
+}
+
+// prefetch starts to read up to limit bytes, of at most maxPrefetch. The caller reads the whole stream from the result, and then
+// calls release.
 func prefetch(from io.Reader, limit int) (_ io.Reader, release func()) {
-	buffer, err := unix.Mmap(-1, 0, limit, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil { // The limit is zero, or memory is short. The stream then waits, as it does beyond the limit.
+	if limit == 0 {
 		return from, func() {}
 	}
-	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) // Small pages are only slower.
-	p := &prefetcher{from: from, buffer: buffer}
+	buffer, err := takeBuffer()
+	if err != nil { // The stream then waits, as it does beyond the limit.
+		return from, func() {}
+	}
+	p := &prefetcher{from: from, buffer: buffer[:limit]}
 	p.progress.L = &p.mu
 	var filling sync.WaitGroup
 	filling.Go(p.fill)
@@ -78,7 +108,8 @@ func prefetch(from io.Reader, limit int) (_ io.Reader, release func()) {
 		// After a failure, the last read may last until the step has returned and its stream is closed.
 		go func() {
 			filling.Wait()
-			_ = unix.Munmap(buffer) // It cannot fail for a whole mapping.
+			p.freeUpTo(limit)
+			returnBuffer(buffer)
 		}()
 	}
 }
@@ -123,7 +154,7 @@ func (p *prefetcher) awaitUnread() ([]byte, error) {
 
 func (p *prefetcher) freeUpTo(end int) {
 	if end > p.freed {
-		_ = unix.Madvise(p.buffer[p.freed:end], unix.MADV_DONTNEED) // The release frees it otherwise.
+		_ = unix.Madvise(p.buffer[p.freed:end], unix.MADV_FREE) // It cannot fail for private memory that is not locked.
 		p.freed = end
 	}
 }

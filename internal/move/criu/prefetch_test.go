@@ -64,7 +64,7 @@ func TestAPrefetchTakesUpToItsLimitAndLosesNoByte(t *testing.T) {
 }
 
 func TestAPrefetchLeavesTheEndOfTheRoundUnread(t *testing.T) {
-	for round, want := range map[uint64]int{0: 0, 4 << 20: 0, 32 << 20: 24 << 20, 1 << 63: maxPrefetch} {
+	for round, want := range map[uint64]int{0: 0, 4 << 20: 0, 33 << 20: 24 << 20, 1 << 63: maxPrefetch} {
 		if got := prefetchLimit(round); got != want {
 			t.Errorf("of %d bytes it takes %d, and not %d", round, got, want)
 		}
