@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/linux/headroom"
+	"perch.example/perch/internal/linux/inodes"
 )
 
 // A Survey tells beforehand what moving a task's files would take.
@@ -61,6 +62,7 @@ const maxPaths = 64
 // Look surveys a running task's files, and changes nothing. Needs gets as many claims as fit in maxNeeds bytes, the
 // weightiest first. A move checks them all before the freeze.
 func Look(ctx context.Context, task Task, maxNeeds int) (survey Survey, err error) {
+	inodes.Load() // A mover's first task is mostly a check, after which it would have to read the kernel's types again.
 	p, regions, err := NewSender(task).begin(ctx, newEncoder(io.Discard), false)
 	if o, ok := errors.AsType[*Obstacle](err); ok {
 		return Survey{Obstacles: []*Obstacle{o}}, nil
