@@ -190,6 +190,9 @@ func (m *Mover) warning(ctx context.Context, t mover.Task) context.Context {
 // formatMark begins a preface, so that a target of 0.4 refuses it before the freeze. A supervisor of 0.4 sends none.
 const formatMark = "Perch 0.5's "
 
+// ExpectContainer implements engine.Expecter.
+func (m *Mover) ExpectContainer(t mover.Task) { m.movers.ensureIdle(t) }
+
 // PrepareRestore implements mover.Mover.
 func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	rest := bufio.NewReader(preface)

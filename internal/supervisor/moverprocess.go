@@ -60,6 +60,8 @@ type moverStart struct {
 	Kind kind `json:"kind"`
 	// IsExpendable says that no stopped task waits for it.
 	IsExpendable bool `json:"isExpendable,omitempty"`
+	// IsSpare says that it begins as an idle mover, so its first task comes with mounts too.
+	IsSpare bool `json:"isSpare,omitempty"`
 }
 
 // runMover is the process that checks or moves tasks, one after another, until its line is closed. Its first
@@ -104,6 +106,14 @@ func runMover() error {
 	atRest, err := listHoldings()
 	if err != nil {
 		return err
+	}
+	if first.IsSpare {
+		if err := enslaveMounts(); err != nil {
+			return err
+		}
+		if err := becomeIdle(); err != nil {
+			return err
+		}
 	}
 	for {
 		spec, listener, err := takeTask(line)
@@ -198,6 +208,10 @@ func rest(atRest holdings) error {
 	if err := atRest.awaitReturn(); err != nil {
 		return err
 	}
+	return becomeIdle()
+}
+
+func becomeIdle() error {
 	if err := dropMounts(); err != nil {
 		return err
 	}

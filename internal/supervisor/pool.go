@@ -33,7 +33,8 @@ const (
 	// maxMoverAge bounds the age of what a mover remembers of its machine, such as the settings of a new network namespace.
 	// An older one finishes its task, and gets no other.
 	maxMoverAge = time.Minute
-	// takeTimeout is how long a waiting mover has to take a task, before it is thought to hang. It needs a millisecond.
+	// takeTimeout is how long a waiting mover has to take a task, before it is thought to hang. It needs a millisecond,
+	// or a tenth of a second if it is still starting.
 	takeTimeout = 5 * time.Second
 )
 
@@ -110,7 +111,7 @@ func (p *pool) assign(ctx context.Context, why purpose, spec moverSpec, supervis
 		if m, err = p.start(spec.Task, supervisor); err != nil {
 			return err
 		}
-		if err := unixmsg.Send(m.line, moverStart{spec.Kind, why != toFinish}); err != nil {
+		if err := unixmsg.Send(m.line, moverStart{Kind: spec.Kind, IsExpendable: why != toFinish}); err != nil {
 			return errors.Join(err, m.line.Close())
 		}
 		if err := unixmsg.Send(m.line, spec, listener); err != nil {
@@ -121,6 +122,29 @@ func (p *pool) assign(ctx context.Context, why purpose, spec moverSpec, supervis
 	p.follow(m, spec.Task, finished)
 	return nil
 }
+
+// ensureIdle starts a mover for a container that is about to need one, unless one waits already. The container's step
+// meets any failure again.
+func (p *pool) ensureIdle(t mover.Task) {
+	p.mu.Lock()
+	hasIdle := len(p.idle) > 0
+	p.mu.Unlock()
+	if hasIdle {
+		return
+	}
+	m, err := p.start(t, nil)
+	if err != nil {
+		return
+	}
+	if err := unixmsg.Send(m.line, moverStart{Kind: containerKind, IsExpendable: true, IsSpare: true}); err != nil {
+		m.end()
+		return
+	}
+	p.keep(m)
+}
+
+// end is for a mover that has no task, and may hang or have died already.
+func (m *moverProcess) end() { _, _ = m.process.Kill(), m.line.Close() }
 
 func (p *pool) takeIdle() *moverProcess {
 	p.mu.Lock()
@@ -138,7 +162,7 @@ func (p *pool) takeIdle() *moverProcess {
 func (m *moverProcess) reassign(spec moverSpec, listener *os.File) (err error) {
 	defer func() {
 		if err != nil {
-			_, _ = m.process.Kill(), m.line.Close() // It may have died already.
+			m.end()
 		}
 	}()
 	mounts, err := copyMounts()
@@ -188,7 +212,7 @@ func (p *pool) dismissIdle() {
 	p.idle = slices.DeleteFunc(p.idle, func(m *moverProcess) bool {
 		due := time.Since(m.idleSince) >= idleTimeout
 		if due {
-			_ = m.line.Close()
+			m.end()
 		}
 		return due
 	})

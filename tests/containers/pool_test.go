@@ -45,6 +45,19 @@ func TestAMoverServesOneContainerAfterAnother(t *testing.T) {
 	s.eventually("the idle movers have ended", func() bool { return !s.a.runs(idleMoverWords) && !s.b.runs(idleMoverWords) })
 }
 
+func TestATargetGetsReadyWhileTheSourceChecksItsTask(t *testing.T) {
+	s, id := runtimes["containerd"](t, withKillableMovers)
+	sh := s.dial(id, 7)
+	reached, release := s.a.holdAt("mover: prepare the checkpoint")
+	result := s.beginMove(id, s.b)
+	reached()
+	s.eventually("the target has started a mover", func() bool { return s.b.runs(idleMoverWords) })
+	s.eventually("the target has made the container", func() bool { return s.b.runs(standInWords) })
+	release()
+	s.check(result())
+	sh.tally()
+}
+
 // Each fault comes while three containers are moving and at least one is frozen. The source's movers have checked them before.
 func TestSeveralMovesOutliveTheirMovers(t *testing.T) {
 	pause := func(m *machine) {

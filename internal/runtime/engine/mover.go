@@ -58,6 +58,12 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// An Expecter is an inner mover that can get ready for an arrival while the runtime makes its containers.
+type Expecter interface {
+	// ExpectContainer returns at once. No step need follow.
+	ExpectContainer(mover.Task)
+}
+
 // A Mover implements [mover.Mover]. It passes on unchanged the steps of a task that has no engine.
 type Mover struct {
 	Config
@@ -307,6 +313,9 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 		return fmt.Errorf("read the containers' records: %w", err)
 	} else if t.NetNS != nil && p.Note.Engine() != transit.Kubelet && !m.hasLeftovers(t) {
 		return errors.New("another container has the task's address on the target")
+	}
+	if inner, can := m.Inner.(Expecter); can {
+		inner.ExpectContainer(t)
 	}
 	if err := m.inTurn(ctx, t.ID, pullPatience, func(ctx context.Context, turn *turn) error { return m.admit(ctx, turn, t, p) }); err != nil {
 		return err
