@@ -125,13 +125,13 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 		{"at its turn", "a cgroup below", nil, (*machine).makeInnerCgroup},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s, id := runtimes["containerd"](t, withStandbys)
+			s, id := runtimes["containerd"](t, withStandbys, withKillableMovers)
 			sh := s.dial(id, 7)
 			sh.tally()
 			if c.ahead != nil {
 				c.ahead(s.a)
 			}
-			started, release := s.b.hold("runc", " start ")
+			started, release := s.b.holdAt("target: created")
 			result := s.beginMove(id, s.b)
 			started()
 			if c.late != nil {
