@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"syscall"
 
 	"perch.example/perch/internal/move/criu"
@@ -34,11 +33,11 @@ func (s *supervisor) recordFiles() (err error) {
 }
 
 func ledgerOf(t mover.Task) (files.Ledger, error) {
-	dir, err := os.Readlink(files.LedgersLink(t.Dir))
+	ledger, err := files.LedgerOf(t.Dir, t.ID)
 	if err != nil {
 		return "", fmt.Errorf("the agent is too old to carry the task's files: %w", err)
 	}
-	return files.Ledger(filepath.Join(dir, strconv.FormatUint(uint64(t.ID), 16))), nil
+	return ledger, nil
 }
 
 // KeepLedgers has the machine whose directory is dir keep its records of tasks' files in dataDir. It clears up after the

@@ -31,3 +31,15 @@ The engine then watched the container for 2 s, and started it again with an empt
 | `aborted-cold-move-undoes-a-podman-stop` | `podman kill` within the 2 s was taken for such a failure, and the container was started again. |
 
 The second has a cure, but no length of trial cures the first. The wrong guess was that a container which cannot use its old files says so at once. Both scripts hold again without the commit.
+
+## Why no third try was made
+
+Take two containers that each have a directory `lock` in a tmpfs when they stop. One's entry point runs `mkdir lock` and exits if that fails, at any later time. The other reads its saved work from there.
+Their files, settings and histories can be the same, so any rule treats them alike. It either ends the first, which survives every restart today, or empties the second. To try one way and then the other needs a trial of no bounded length.
+
+That leaves two ways out, and both were rejected on paper:
+
+- Refuse a cold move while a tmpfs has a file. Pid files and sockets in `/run` and `/tmp` are ordinary, and a cold move is a drain's last resort.
+- Save the files on disk beside the container. It would still not have them, and secrets are put in a tmpfs to keep them off the disk.
+
+Only the container's owner knows which kind it is, and can say so with a volume or with `perch.example/cold=forbid`.

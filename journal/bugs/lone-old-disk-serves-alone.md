@@ -6,3 +6,6 @@
 
 **Why it cannot be cured.** That machine has the same bytes, and hears the same silence, as a true store of one after a reboot, which must serve. It waits for a router if its disk lists any, and yields when it hears the others;
 see [rival disks](../rival-disks.md#what-cannot-be-known).
+
+**The same holds for most disks at once** (`disks-go-back-in-time`). If every disk is from one earlier moment and no running node remembers a later commit, the cluster has just the bytes that a power cut at that moment would have left.
+Only the clocks differ, and as they would after a longer cut. The store must serve after a power cut, so it serves here. A cure needs a record that no rollback reaches, and the cluster has none.

@@ -26,3 +26,6 @@
 **Cost.** Such a pod's spec differs from its template. If it really hangs, it restarts up to two probes later, and one or two real failures no longer restart it.
 
 **Still open.** The probe still fails, so a readiness probe can too. The threshold stays low in a static pod, and in a pod that was made before 0.8 or while no controller answered (`stopped-agent-restarts-a-pod-that-kept-its-threshold`).
+
+For those pods nothing at admission can help: a static pod passes none, and the API server lets nobody change a running pod's probes. To fail closed while no controller runs would keep such pods from starting at all.
+What is left is to hold kubelet's kill back in `perch-runc` after an agent's pause. That was not built: kubelet has run the pod's `preStop` hook by then, and its kill looks like a deletion's. It is not a proof, since a path with no process on it remains untried.

@@ -186,6 +186,49 @@ func TestACopyInAColdMoveFailsOrIsKept(t *testing.T) {
 	from.restartsWell()
 }
 
+func TestACopyIntoAMountedDirectoryFailsOrIsKept(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	s.a.run("mkdir", "/var/lib/mounted")
+	id := s.a.podmanRun("--volume", "/var/lib/mounted:/mounted")
+	s.dial(id, 7)
+	from := s.a
+	copyAt := func(step, path string) {
+		to := s.other(from)
+		reached, release := to.holdAt(step)
+		moved := s.beginMove(id, to)
+		reached()
+		answer := from.begin("podman", "cp", "/etc/containers/policy.json", "web:"+path)
+		from.awaitHeld(answer)
+		release()
+		if moved() == nil {
+			from = to
+		}
+		if <-answer == nil {
+			s.equal("the file that was copied", s.dial(id, 7).ask("$(ls "+path+")"), path)
+		}
+		s.other(from).awaitEmpty()
+		from.awaitSettled()
+		for _, m := range []*machine{s.a, s.b} {
+			if mounts := m.run("cat", "/proc/self/mountinfo"); strings.Contains(mounts, "/var/lib/mounted ") {
+				t.Fatalf("%s still covers the directory:\n%s", m.name, mounts)
+			}
+		}
+	}
+	copyAt("target: completed", "/mounted/live")
+	s.cold = true
+	copyAt("target: received", "/mounted/cold")
+
+	received, release := s.other(from).holdAt("target: received")
+	moved := s.beginMove(id, s.other(from))
+	received()
+	from.prints("/var/lib/mounted ro,", "cat", "/proc/self/mountinfo")
+	s.cancelMove(id)
+	release()
+	s.aborted(moved())
+	s.equal("what it writes after an abort", s.dial(id, 7).do("echo a >/mounted/a", "$(cat /mounted/a)"), "a")
+	from.restartsWell()
+}
+
 func TestAContainerThatIsKilledAsAColdMoveStopsItStaysStopped(t *testing.T) {
 	s := newPodmanSite(t)
 	s.cold = true

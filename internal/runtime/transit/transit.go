@@ -81,6 +81,8 @@ type Container struct {
 	// Private and Volumes are destinations of mounts: the runtime's own files, and volumes that only this task has.
 	Private []string `json:"private,omitempty"`
 	Volumes []string `json:"volumes,omitempty"`
+	// WritableBinds are the host's paths that a container of Podman's may write through its bind mounts.
+	WritableBinds []string `json:"writableBinds,omitempty"`
 	// Log is the file of its output, if that is removed with it.
 	Log string `json:"log,omitempty"`
 

@@ -299,6 +299,7 @@ func (c container) describe(n *transit.Note, config *specs.Spec) transit.Contain
 			d.Volumes = append(d.Volumes, m.Destination)
 		}
 	}
+	d.WritableBinds = c.writableBinds()
 	if log := c.HostConfig.LogConfig; log.Type == "k8s-file" && filepath.Dir(log.Path) == c.StaticDir {
 		d.Log = log.Path
 	}

@@ -103,25 +103,29 @@ func SealStopped(n *transit.Note, stopped time.Time) error {
 	if err := s.makeReadOnly(); err != nil {
 		return fmt.Errorf("make the stopped containers' files read-only: %w", err)
 	}
+	if err := s.sealStoppedBinds(n, stopped); err != nil {
+		return err
+	}
 	dirs := s.volumes
 	for _, root := range s.layers {
 		dirs = append(dirs, filepath.Join(root, "../diff"))
 	}
 	for _, dir := range dirs {
-		if err := checkUnchangedSince(dir, stopped); err != nil {
+		if err := checkUnchangedSince(dir, stopped, func(string) bool { return false }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkUnchangedSince(dir string, since time.Time) error {
+// checkUnchangedSince passes over a file whose change has been sent.
+func checkUnchangedSince(dir string, since time.Time, isSent func(path string) bool) error {
 	return filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
 		}
 		changed := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
-		if changed.After(since) && !changed.After(time.Now()) { // A later time is from before the clock was set back.
+		if changed.After(since) && !changed.After(time.Now()) && !isSent(path) { // A later time is from before the clock was set back.
 			return fmt.Errorf("%s was changed after its container had stopped", path)
 		}
 		return nil
@@ -134,7 +138,8 @@ func Seal(n *transit.Note) error {
 	if err != nil {
 		return err
 	}
-	failed := s.makeReadOnly()
+	_, _, uncovered := s.coverBinds(n)
+	failed := errors.Join(uncovered, s.makeReadOnly())
 	for _, root := range s.layers {
 		failed = errors.Join(failed, spoilWorkDir(filepath.Join(root, "../work")))
 	}
@@ -149,13 +154,13 @@ func spoilWorkDir(work string) error {
 	return os.WriteFile(work, nil, 0o600)
 }
 
-// Unseal makes the layers and volumes writable again. It removes no mount but those of coverReadOnly.
+// Unseal makes the layers, volumes and mounted directories writable again. It removes no mount but those of coverReadOnly.
 func Unseal(n *transit.Note) error {
 	s, err := findStorage(n)
 	if err != nil {
 		return err
 	}
-	var failed error
+	failed := s.uncoverBinds(n)
 	for _, root := range s.layers {
 		failed = errors.Join(failed, setMount(unix.AT_FDCWD, root, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
 	}

@@ -1,0 +1,26 @@
+# `podman cp` wrote to a host's directory that had already been copied
+
+**Found by** an independent test of [the fix for layers and volumes](move-loses-a-file-of-podman-cp.md).
+
+**How it showed.** `podman cp` into a bind mount exited 0 after a cold move's last round, and the container lacked the file (`cold-move-loses-a-podman-cp-into-a-mounted-directory`). A live move lost one less often.
+
+**Cause.** For a container that has ended, Podman writes straight to the mount's source. The seal covered only layers and volumes.
+
+| Option | Verdict |
+|---|---|
+| Rename the container for the move | Not built. Its id still works, and `podman stop NAME` would fail. |
+| Cover every writable bind's source | Not built. One that the target shares is still in use, as through NFS. |
+| **Cover those that the move has copied** | Chosen. The source's ledger lists them. |
+
+**Fix** (`podman/seal_binds.go`). Such a directory gets a read-only mount of itself when the volumes do, and loses it when the container has been removed or the move has aborted.
+A cold move then aborts if a file there has changed since the stop and is not as it was sent. It also aborts if a process has its root there or in a volume, as the child of `podman cp` does, since that may have entered before the cover.
+
+The host may have its own mount at that path. So a cover is known by what it is: read-only, and showing the very files that it hides. A directory that was read-only when the move began is never touched.
+
+**Cost.** The stale directory is read-only for everyone on the source, so it cannot be deleted at once. In six moves on crowded cores that lasted up to 2 s after `perch move` had returned. A container that is started on it in that time gets it read-only.
+A cold move walks those directories and `/proc` once more, which was not timed.
+
+**Still open.** A directory with another mount below it is not covered, since the cover would hide that mount (`cold-move-loses-a-podman-cp-beside-a-mount`). A recursive, private clone should mend that, and was not tried for want of time.
+Nor is a volume with a device or a driver, or anything while the cluster version is 0.7.
+
+**Tests.** The first script, also with `LIVE=1`, and `TestACopyIntoAMountedDirectoryFailsOrIsKept`.
