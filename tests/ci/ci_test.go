@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"perch.example/perch/tests/internal/queue"
@@ -69,6 +70,17 @@ func TestASkipIsExcusedOnlyWhereTheProcessorLacksTheFlag(t *testing.T) {
 	for test, want := range map[string]bool{"TestAnywhere": true, "TestKinds/tiles": true, "TestKinds/keys": false, "TestKinds": false} {
 		if got := excused.MatchString(test); got != want {
 			t.Errorf("%s is excused: %v", test, got)
+		}
+	}
+}
+
+func TestEachTestIsDealtToOneShard(t *testing.T) {
+	tests := []string{"a", "b", "c", "d", "e"}
+	for count := 1; count < 8; count++ {
+		shards := deal(tests, count)
+		all := slices.Sorted(slices.Values(slices.Concat(shards...)))
+		if !slices.Equal(all, tests) || slices.ContainsFunc(shards, func(shard []string) bool { return len(shard) == 0 }) {
+			t.Errorf("%d shards have %q", count, shards)
 		}
 	}
 }

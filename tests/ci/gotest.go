@@ -35,6 +35,15 @@ type suite struct {
 // testByTest lists the packages that are too slow for one job, so that each of their tests is a job.
 var testByTest = []string{"tests/namespaces", "tests/containers", "tests/e2e", "tests/memory", "harness/bench"}
 
+// shardsOf says into how many jobs a package's tests are dealt, where one job would take over about two minutes. A machine that
+// is three times slower would otherwise meet the timeout of `go test`, which is meant for tests that hang.
+var shardsOf = map[string]int{
+	"race:internal/agent":             4,
+	"race:internal/move/part/precopy": 2,
+	"race:internal/move/standby":      3,
+	"race:internal/store/replica":     2,
+}
+
 // judgesDeadlines lists the benchmark's tests that hold real processes to the promise of 2 s, and so get cores of their own,
 // as the audits do. Linux shares a core among sessions and cgroups before it heeds a priority, so a neighbour that has
 // many of those would starve them. See journal/flaky-tests.md.
@@ -129,11 +138,12 @@ func (p *plan) packageJobs(s suite, pkg testPackage, binary string) ([]*queue.Jo
 	tests := strings.Fields(string(listed))
 	name := s.step + ":" + pkg.dir
 	if p.choice.has(name) && !slices.Contains(testByTest, pkg.dir) {
-		job := p.goTestJob(s, pkg, name, binary, tests)
-		job.Need = p.times.need(name, queue.Medium)
-		return p.chosen(job), nil
+		return p.wholePackageJobs(s, pkg, name, binary, tests), nil
 	}
 	var jobs []*queue.Job
+	if shardsOf[name] > 0 { // A shard may have been chosen by its name.
+		jobs = p.wholePackageJobs(s, pkg, name, binary, tests)
+	}
 	for _, test := range tests {
 		job := p.goTestJob(s, pkg, name+":"+test, binary, []string{test})
 		job.Command = append(job.Command, "-test.run=^"+test+"$")
@@ -144,6 +154,33 @@ func (p *plan) packageJobs(s suite, pkg testPackage, binary string) ([]*queue.Jo
 		jobs = append(jobs, p.chosen(job)...)
 	}
 	return jobs, nil
+}
+
+// wholePackageJobs returns one job for all of a package's tests, or one for each of its shards.
+func (p *plan) wholePackageJobs(s suite, pkg testPackage, name, binary string, tests []string) []*queue.Job {
+	count := shardsOf[name]
+	if count == 0 {
+		job := p.goTestJob(s, pkg, name, binary, tests)
+		job.Need = p.times.need(name, queue.Medium)
+		return p.chosen(job)
+	}
+	var jobs []*queue.Job
+	for i, shard := range deal(tests, count) {
+		job := p.goTestJob(s, pkg, fmt.Sprintf("%s:shard-%d", name, i+1), binary, shard)
+		job.Command = append(job.Command, "-test.run=^("+strings.Join(shard, "|")+")$")
+		job.Need = p.times.need(job.Name, queue.Medium)
+		jobs = append(jobs, p.chosen(job)...)
+	}
+	return jobs
+}
+
+// deal gives tests to at most so many shards in turn, since neighbours tend to be alike in length.
+func deal(tests []string, count int) [][]string {
+	shards := make([][]string, min(count, len(tests)))
+	for i, test := range tests {
+		shards[i%count] = append(shards[i%count], test)
+	}
+	return shards
 }
 
 func (p *plan) goTestJob(s suite, pkg testPackage, name, binary string, tests []string) *queue.Job {

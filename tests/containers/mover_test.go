@@ -3,6 +3,7 @@ package containers
 import (
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -204,8 +205,17 @@ func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T
 	killAtEveryStep(t, runtimes["containerd"], cold)
 }
 
-func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove(t *testing.T) {
-	killAtEveryStep(t, runtimes["podman"], live, withCRIU)
+// Podman's live moves are the slowest, so three tests share their steps.
+func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove1Of3(t *testing.T) {
+	shard{1, 3}.killAtEveryStep(t, runtimes["podman"], live, withCRIU)
+}
+
+func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove2Of3(t *testing.T) {
+	shard{2, 3}.killAtEveryStep(t, runtimes["podman"], live, withCRIU)
+}
+
+func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfALiveMove3Of3(t *testing.T) {
+	shard{3, 3}.killAtEveryStep(t, runtimes["podman"], live, withCRIU)
 }
 
 func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
@@ -213,6 +223,18 @@ func TestAPodmanContainerOutlivesItsMoverAtEveryStepOfAColdMove(t *testing.T) {
 }
 
 func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*site, addr.ID), cold bool, options ...func(*machine)) {
+	shard{1, 1}.killAtEveryStep(t, start, cold, options...)
+}
+
+// A shard is one of some parts of a move's steps, counted from 1.
+type shard struct{ number, of uint32 }
+
+// has goes by a step's name, since one run may meet a step that another does not.
+func (part shard) has(step string) bool {
+	return crc32.ChecksumIEEE([]byte(step))%part.of+1 == part.number
+}
+
+func (part shard) killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*site, addr.ID), cold bool, options ...func(*machine)) {
 	s, id := start(t, append(options, withKillableMovers)...)
 	s.cold = cold
 	v := newTraveller(s, id)
@@ -224,6 +246,8 @@ func killAtEveryStep(t *testing.T, start func(*testing.T, ...func(*machine)) (*s
 		v.Fatal("a move has committed, though its target's mover died")
 	}
 	resuming := slices.DeleteFunc(v.at.takeSteps(), func(step string) bool { return slices.Contains(leaving, step) })
+	isOthers := func(step string) bool { return !part.has(step) }
+	leaving, arriving, resuming = slices.DeleteFunc(leaving, isOthers), slices.DeleteFunc(arriving, isOthers), slices.DeleteFunc(resuming, isOthers)
 
 	kills := 0
 	kill := func(where string, m *machine, step string) {
