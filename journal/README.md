@@ -19,6 +19,7 @@ mention were all models.
 | [separate-machines](separate-machines.md) | Drains of containers on nine machines: 0.6, CRIU and the standby, and what binds |
 | [whole-rack](whole-rack.md) | The whole rack on 135 machines: what held, what broke, and what binds |
 | [where-the-time-goes](where-the-time-goes.md) | The whole rack beside its limit: each phase, what the machines did, and why the last were last |
+| [what-the-interfaces-add](what-the-interfaces-add.md) | A move, a dry run and a drain through the command, the API and `kubectl drain` |
 | [whole-rack-at-0-8](whole-rack-at-0-8.md) | The same after the fixes of 0.8, before and after its work on speed |
 | [cost-of-the-fixes-of-0-8](cost-of-the-fixes-of-0-8.md) | What they cost a drain, together |
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
