@@ -128,6 +128,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A cancelled restore kept its copy](bugs/cancelled-restore-keeps-its-copy.md)
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
 - [`Conn.Close` lost the reply to an unread upload](bugs/close-drops-the-reply.md)
+- [`podman cp` wrote to a host's directory that had already been copied](bugs/cold-move-loses-a-podman-cp-into-a-mounted-directory.md)
 - [A cold move lost a program whose module the target lacked](bugs/cold-move-loses-a-program-whose-module-the-target-lacks.md)
 - [A connected UDP socket lost a Service's answers](bugs/connected-udp-socket-loses-a-services-answers.md)
 - [A container could start on files that were still arriving](bugs/container-starts-on-arriving-files.md)
@@ -877,3 +878,9 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [A source's clean-up was refused by its own gate](bugs/clean-up-kills-a-container-that-has-left.md)

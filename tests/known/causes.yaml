@@ -80,6 +80,7 @@ cni-leaves-tasks-behind: half-done
 cold-move-empties-a-containers-tmpfs: not-carried
 cold-move-kills-a-dependent-sidecar: race
 cold-move-leaves-a-record-without-its-snapshot: half-done
+cold-move-loses-a-podman-cp-into-a-mounted-directory: missed-case
 cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
 cold-move-starts-a-program-in-another-directory: platform

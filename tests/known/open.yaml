@@ -76,8 +76,8 @@ bugs:
   - name: cold-move-loses-a-podman-cp-into-a-mounted-directory
     kind: lost data
     text: >-
-      A `podman cp` into a host's directory that moves with the container can succeed after the last round, and its file is lost. Copy files after the move.
-    scripts: [cold-move-loses-a-podman-cp-into-a-mounted-directory]
+      A `podman cp` into a host's directory that moves with the container can succeed after the last round and lose its file, if that directory has another mount below it or is a volume with a device. Copy files after the move.
+    scripts: [cold-move-loses-a-podman-cp-beside-a-mount]
   - name: throttles-backlog-fails-a-pods-liveness-probe
     kind: lost data
     text: >-
@@ -369,11 +369,6 @@ bugs:
     text: >-
       Two sound replicas of three can wait for a vouch if one was briefly away, and the third died as the routers restarted, or has a full disk after a power cut. So can they if the third is dead and a clock jumps.
     scripts: [returning-replica-waits-for-a-dead-ones-router, power-cut-with-a-pin-waits-for-a-full-disk, one-dead-and-one-clock-that-jumps]
-  - name: cold-move-waits-for-a-hung-target-past-its-deadline
-    kind: crash or hang
-    text: >-
-      Under a deadline, a task that goes cold at once waits 30 s for a target whose disk hangs, though another is free, and can miss the deadline.
-    scripts: [cold-move-waits-for-a-hung-target-past-its-deadline]
   - name: upgrade-pins-programs-where-perch-is-not-in-usr
     kind: crash or hang
     text: >-
@@ -384,11 +379,6 @@ bugs:
     text: >-
       A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
     scripts: [move-loses-a-unix-writers-sigio]
-  - name: grown-rack-blocks-the-queue-while-a-host-is-in-repair
-    kind: crash or hang
-    text: >-
-      A queued drain whose rack has outgrown the whole budget holds up the drains behind it for as long as any host is out. Cancel it, or raise the budget.
-    scripts: [grown-rack-blocks-the-queue-while-a-host-is-in-repair]
   - name: suspended-client-blocks-a-restart
     kind: crash or hang
     text: >-
@@ -678,11 +668,6 @@ bugs:
     text: >-
       One large round of a copy throttles a task until its freeze, even if it then writes nothing.
     scripts: [one-large-round-throttles-a-quiet-task]
-  - name: busiest-task-leaves-last
-    kind: other promise
-    text: >-
-      Only their sizes order a host's moves, so the busiest task can leave an overloaded host last.
-    scripts: [busiest-task-leaves-last]
   - name: default-stall-refuses-a-family
     kind: other promise
     text: >-
@@ -801,11 +786,6 @@ bugs:
     text: >-
       In a cluster with more than one gateway, a gateway's pause can reset a task's new connections to an outside server that answered with SYN cookies, if their first request has two segments.
     scripts: [hiccup-of-two-gateways-resets-new-connections]
-  - name: deadline-tries-every-cut-host-before-its-sound-target
-    kind: other promise
-    text: >-
-      Under a deadline, a cold move tries every other host before the one that its live move was using. If many are cut off from the source, it misses the deadline. Name the targets with `--to`.
-    scripts: [deadline-tries-every-cut-host-before-its-sound-target]
   - name: interrupted-podman-stop-bars-a-cold-move
     kind: other promise
     text: >-
