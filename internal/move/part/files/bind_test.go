@@ -261,6 +261,26 @@ func TestWhatRuncMountsOnItsWayIsNobodys(t *testing.T) {
 	}
 }
 
+// A stand-in can enter its container between the reads of its namespace and of its mounts.
+func TestAProcessThatJoinsTheTaskAsItIsLookedAtIsNoRival(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	volume, u := t.TempDir(), new(users)
+	must(t, u.lookFromOutside())
+	pid, _ := linger(t, &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}, "mount --bind "+volume+" "+t.TempDir())
+	dir := fmt.Sprint("/proc/", pid)
+	joined, err := os.Readlink(dir + "/ns/mnt")
+	must(t, err)
+	u.later = false // or the machine's root would excuse it
+	for _, isTasks := range []bool{true, false} {
+		u.addMounts(process{dir: dir, mounts: "its former", tasks: map[string]bool{joined: isTasks}}, false)
+		if who := u.mounter(volume, 0); (who == "") != isTasks {
+			t.Errorf("the namespace is the task's: %t, and the volume is used by %q", isTasks, who)
+		}
+	}
+}
+
 func TestAMountBelowASharedOneIsJudgedByItself(t *testing.T) {
 	if !isolated(t) {
 		return

@@ -164,7 +164,7 @@ func (u *users) look(pids []int, table mountTable, frozen bool, due func(key str
 		if other.hasRoot(root) && (u.later || other.isRuntimes()) {
 			return
 		}
-		seen[other.mounts] = u.addMounts(other.dir, other.name(), other.mounts == first)
+		seen[other.mounts] = u.addMounts(other, other.mounts == first)
 	})
 	if err != nil {
 		return err
@@ -198,6 +198,12 @@ func (p process) hasRoot(root status) bool {
 func (p process) isRuntimes() bool {
 	name, _ := os.ReadFile(p.dir + "/comm") // or it has ended
 	return string(name) == "runc\n" || bytes.HasPrefix(name, []byte("runc:["))
+}
+
+// hasJoinedTask reports whether it has the task's mounts by now. A stand-in joins its container as the rounds begin.
+func (p process) hasJoinedTask() bool {
+	mounts, _ := os.Readlink(p.dir + "/ns/mnt") // or it has ended
+	return p.tasks[mounts]
 }
 
 func (p process) hasTasksNetwork() bool {
@@ -243,9 +249,10 @@ func (u *users) eachOther(due func(pid string) bool, visit func(process)) error 
 }
 
 // addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.
-func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
-	text, err := os.ReadFile(process + "/mountinfo")
-	if err != nil {
+func (u *users) addMounts(other process, isMachines bool) (read bool) {
+	who := other.name()
+	text, err := os.ReadFile(other.dir + "/mountinfo")
+	if err != nil || other.hasJoinedTask() {
 		return false
 	}
 	theirs, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), func(m *mountinfo.Info) (skip, stop bool) { return isKernels(m), false })
