@@ -113,7 +113,8 @@ func (g *copier) PrepareOut(ctx context.Context, now time.Time, preface StateWri
 	c.timers.Set(&round, now)
 }
 
-func (*copier) PrepareIn(_ context.Context, now time.Time, preface StateReader, done Done) {
+func (g *copier) PrepareIn(_ context.Context, now time.Time, preface StateReader, done Done) {
+	g.port.UsesEngine(g.host.engine)
 	preface.Collect(now, func(now time.Time, _ []byte) { done(now, nil) })
 }
 
@@ -261,9 +262,18 @@ func TestATargetPausesPrefacesWhileAStateWaitsForItsLink(t *testing.T) {
 
 func TestSmallCopiesPauseBrieflyForAStandbysFreeze(t *testing.T) {
 	const frozen, small, large = 100, 101, 102
-	for freeze, wantPause := range map[time.Duration]time.Duration{20 * time.Millisecond: 20 * time.Millisecond, time.Second: 100 * time.Millisecond} {
+	const brief, longest = 20 * time.Millisecond, 100 * time.Millisecond
+	for _, row := range []struct {
+		from, to      addr.Locator // of the other copies
+		freeze, pause time.Duration
+	}{
+		{hostA, hostC, brief, brief},
+		{hostA, hostC, time.Second, longest},
+		{hostC, hostB, brief, brief},
+		{hostC, hostB, time.Second, longest},
+	} {
 		c := newCopiers(t)
-		c.engine.Name, c.freeze = wire.Standby, freeze
+		c.engine.Name, c.freeze = wire.Standby, row.freeze
 		c.converge = func(id addr.ID) time.Duration {
 			if id == frozen {
 				return 200 * time.Millisecond
@@ -271,8 +281,8 @@ func TestSmallCopiesPauseBrieflyForAStandbysFreeze(t *testing.T) {
 			return time.Hour
 		}
 		c.move(frozen, 1<<20, hostA, hostB)
-		c.move(small, 1<<20, hostA, hostC)
-		c.move(large, gib, hostA, hostC)
+		c.move(small, 1<<20, row.from, row.to)
+		c.move(large, gib, row.from, row.to)
 		paused := map[addr.ID]time.Duration{}
 		for range 500 {
 			c.run(time.Millisecond)
@@ -282,8 +292,8 @@ func TestSmallCopiesPauseBrieflyForAStandbysFreeze(t *testing.T) {
 				}
 			}
 		}
-		if len(c.prefaces) != 3 || len(paused) != 1 || (paused[small]-wantPause).Abs() > 5*time.Millisecond {
-			t.Errorf("beside a freeze of %v, %d copies paused so: %v", freeze, len(c.prefaces), paused)
+		if len(c.prefaces) != 3 || len(paused) != 1 || (paused[small]-row.pause).Abs() > 5*time.Millisecond {
+			t.Errorf("%+v: %d copies paused so: %v", row, len(c.prefaces), paused)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/base/timer"
@@ -11,7 +12,7 @@ import (
 // something else.
 const longestClearing = 100 * time.Millisecond
 
-// A clearing keeps a source's link clear for a standby's freeze. The state of that is too small ever to count as backlogged, and yet
+// A clearing keeps a source's link, or a target's, clear for a standby's freeze. The state of that is too small ever to count as backlogged, and yet
 // it and the release would each wait behind all that other copies have queued. So those pause from the move's turn, which gives the
 // queue the last rounds to empty in. Large copies go on, since a pause would look like a slow link to them, and throttle their tasks.
 type clearing struct {
@@ -45,4 +46,41 @@ func (k *Keeper) pausePrefaces(paused bool) {
 			mv.out.stream.Pause(paused && mv.phase == asking && !mv.large())
 		}
 	}
+}
+
+// clearIntake comes at an arrival's turn. Its sources pause as they do for a state that waits for the link, and ask until they may go on.
+func (k *Keeper) clearIntake(now time.Time, mv *move) {
+	if mv.engine.Name != wire.Standby {
+		return
+	}
+	k.intake.clearing.move = mv
+	k.timers.Set(&k.intake.clearing.timer, now.Add(longestClearing))
+	k.answerPausable(now)
+}
+
+// endIntakeClearing does nothing unless the link is being kept clear for that arrival.
+func (k *Keeper) endIntakeClearing(now time.Time, mv *move) {
+	if c := &k.intake.clearing; c.move == mv {
+		c.move = nil
+		k.timers.Stop(&c.timer)
+		k.answerPausable(now)
+	}
+}
+
+func (k *Keeper) answerPausable(now time.Time) {
+	for _, mv := range k.moves {
+		if k.isPausable(mv) {
+			k.answerSoon(now, mv)
+		}
+	}
+}
+
+// isPausable reports whether a move is a small arrival that is still being copied.
+func (k *Keeper) isPausable(mv *move) bool {
+	return mv.phase == expecting && mv.in.inlet != nil && !mv.in.converged && !slices.Contains(k.link.in, mv)
+}
+
+// pausesArrival reports whether a move's source should pause for another's freeze.
+func (k *Keeper) pausesArrival(mv *move) bool {
+	return k.intake.clearing.move != nil && k.isPausable(mv)
 }

@@ -88,7 +88,7 @@
 //
 // A preface or state of over 1 MiB moves to a conduit, past the loop, and returns to datagrams if that fails or stalls.
 // Prefaces keep to the leader's cap, and pause while a frozen task's state waits for either host's link. Small ones also pause
-// from a standby's turn to freeze until its release, for 100 ms at most.
+// while a standby has its turn to freeze at either host, for 100 ms at most.
 // A runtime may also ask for a bypass, and send its preface by that itself. It counts those bytes for its agent, and asks before it
 // sends more, so the same cap and pauses hold.
 //

@@ -16,6 +16,8 @@ type intake struct {
 	line    []*move // ready, and waiting for a turn
 	timer   timer.Timer
 
+	clearing clearing
+
 	// States that share a link do so unevenly, which hides its limit from the limiter. So turns are also spaced by the time
 	// that a state takes to arrive at the best rate.
 	given time.Time
@@ -75,6 +77,7 @@ func (k *Keeper) offerTurns(now time.Time) {
 		q.line, mv.in.job = slices.Delete(q.line, 0, 1), q.limiter.Begin(now)
 		q.given = now
 		k.answerSoon(now, mv)
+		k.clearIntake(now, mv)
 	}
 	if k.timers.Stop(&q.timer); len(q.line) > 0 {
 		k.timers.Set(&q.timer, q.next(now))
@@ -100,6 +103,7 @@ func (k *Keeper) leaveLine(now time.Time, mv *move) {
 		q.limiter.Drop(now, in.job)
 	}
 	in.job = nil
+	k.endIntakeClearing(now, mv)
 	k.offerTurns(now)
 }
 

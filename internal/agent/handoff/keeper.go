@@ -110,6 +110,7 @@ func New(cfg Config) *Keeper {
 	k.intake.timer.Fire, k.intake.limiter.Harmless = k.offerTurns, harmlessFreeze
 	k.checkpoints = map[addr.ID]*checkpoint{}
 	k.link.timer.Fire = k.shareLink
+	k.intake.clearing.timer.Fire = func(now time.Time) { k.endIntakeClearing(now, k.intake.clearing.move) }
 	k.link.clearing.timer.Fire = func(time.Time) { k.endClearing(k.link.clearing.move) }
 	k.room.poll.Fire = k.measure
 	k.assessor, _ = cfg.Runtime.(Assessor)
