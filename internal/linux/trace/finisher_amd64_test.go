@@ -17,7 +17,7 @@ import (
 )
 
 func threadsOf(pid int) []int {
-	return must(unseenThreads(pid, map[int]bool{}))
+	return must(unseenThreads(pid, map[int]bool{}, nil))
 }
 
 // stops are the ways in which a move stops a process, and lets it go on.

@@ -17,10 +17,10 @@ type Frozen struct{ threads group }
 // failure, since only that frees a thread which was slow to stop.
 //
 // No thread stops in the midst of clockCode, which is the vDSO. If one is in a handler that will return there, the error is
-// [ErrInHandler], and the caller may try again.
-func Freeze(pid int, clockCode Code) (*Frozen, error) {
+// [ErrInHandler], and the caller may try again. likely are threads that the process has lately had, which spares their listing.
+func Freeze(pid int, clockCode Code, likely ...int) (*Frozen, error) {
 	f := new(Frozen)
-	stopped, err := f.threads.stop(pid, clockCode)
+	stopped, err := f.threads.stop(pid, clockCode, likely)
 	if err == nil {
 		err = f.awaitEnds(pid, stopped)
 	}

@@ -36,7 +36,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if _, err := all.stop(pid, Code{}); err != nil { // or another thread might fork while the file is open
+		if _, err := all.stop(pid, Code{}, nil); err != nil { // or another thread might fork while the file is open
 			return err
 		}
 		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}
@@ -64,7 +64,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 }
 
 // stop stops all of a process's threads, and counts them. Any others are ending. The first goes first, since an exec of its own could bring others unseen.
-func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
+func (g *group) stop(pid int, outside Code, likely []int) (stopped int, _ error) {
 	deadline := time.Now().Add(stopPatience)
 	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
 		return 0, err
@@ -95,7 +95,7 @@ func (g *group) stop(pid int, outside Code) (stopped int, _ error) {
 	seen := map[int]bool{pid: true}
 	stopped = 1
 	for !hasThreads(pid, stopped) {
-		fresh, err := unseenThreads(pid, seen)
+		fresh, err := unseenThreads(pid, seen, likely)
 		if err != nil || len(fresh) == 0 {
 			return stopped, cmp.Or(err, inHandler)
 		}
@@ -134,8 +134,17 @@ func hasThreads(pid, count int) bool {
 	return unix.Stat(procPath(pid, "task"), &status) == nil && int(status.Nlink)-otherLinks == count
 }
 
-// unseenThreads lists a process's, and adds them to seen.
-func unseenThreads(pid int, seen map[int]bool) (fresh []int, _ error) {
+// unseenThreads returns some of a process's, unless it has none, and adds them to seen. It tries the likely ones first.
+func unseenThreads(pid int, seen map[int]bool, likely []int) (fresh []int, _ error) {
+	for _, tid := range likely {
+		if !seen[tid] && unix.Tgkill(pid, tid, 0) == nil {
+			seen[tid] = true
+			fresh = append(fresh, tid)
+		}
+	}
+	if len(fresh) > 0 {
+		return fresh, nil
+	}
 	dir, err := os.Open(procPath(pid, "task"))
 	if err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ type urgency struct {
 	// byStandby says that a standby carries the task.
 	byStandby bool
 	relax     func() // nil unless the mover has a freeze's weight
+	// lowering has a channel for each raise that is being undone, which is closed when it has been.
+	lowering []chan struct{}
 }
 
 // begin comes at the task's turn, so that neither the last round nor the call that freezes the task waits for a core.
@@ -62,6 +64,7 @@ func (u *urgency) end() {
 	if u.relax != nil {
 		u.relax()
 	}
+	u.awaitLowered()
 	*u = urgency{}
 }
 
@@ -91,12 +94,33 @@ func (m *member) cpuCgroup() string {
 	return ""
 }
 
-// raiseTask puts the task's own threads first, until lower is called. That must come before the task runs, since a program
-// may size itself by its cgroup's weight.
-func (u *urgency) raiseTask() (lower func()) { return priority.Raise(u.cgroups) }
+// raiseTask puts the task's own threads first, until lower is called.
+func (u *urgency) raiseTask() (lower func()) { return u.inBackground(priority.Raise(u.cgroups)) }
 
 // raiseParents also lifts the cgroups that the task shares with others, until lower is called.
-func (u *urgency) raiseParents() (lower func()) { return priority.RaiseParents(u.cgroups) }
+func (u *urgency) raiseParents() (lower func()) {
+	return u.inBackground(priority.RaiseParents(u.cgroups))
+}
+
+// inBackground returns a function that only starts to lower some cgroups, since each takes a lock of every core.
+func (u *urgency) inBackground(lower func()) func() {
+	return func() {
+		lowered := make(chan struct{})
+		u.lowering = append(u.lowering, lowered)
+		go func() {
+			defer close(lowered)
+			lower()
+		}()
+	}
+}
+
+// awaitLowered must come before the task runs, since a program may size itself by its cgroup's weight.
+func (u *urgency) awaitLowered() {
+	for _, lowered := range u.lowering {
+		<-lowered
+	}
+	u.lowering = nil
+}
 
 // setNice costs only time if it fails. CRIU gives each thread that it restores its own.
 func setNice(pid int, nice int32) { _ = sched.Change(pid, func(a *unix.SchedAttr) { a.Nice = nice }) }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,10 +24,11 @@ type signalWatch struct {
 	containers []*wrapper.Record
 	// departures are the standbys', whose watches on files are looked at too. One hears what its copy was made too late for.
 	departures departures
-	// isSent says that the last rounds are over. Until then those report a change to watched files themselves, with its reason.
-	isSent atomic.Bool
-	cancel context.CancelFunc
-	ended  chan struct{}
+	// sending ends, by noteSent, when the last rounds are over. Until then those report a change to watched files themselves, with its reason.
+	sending  context.Context
+	noteSent context.CancelFunc
+	cancel   context.CancelFunc
+	ended    chan struct{}
 }
 
 type watchedProcess struct {
@@ -57,6 +57,7 @@ func (p *Pipeline) watchSignals(t mover.Task) (err error) {
 	}
 	var ctx context.Context
 	ctx, w.cancel = context.WithCancel(context.Background())
+	w.sending, w.noteSent = context.WithCancel(ctx)
 	p.signals = w
 	go func() {
 		defer close(w.ended)
@@ -79,8 +80,12 @@ func (w *signalWatch) add(pid int, s status) (err error) {
 func (w *signalWatch) await(ctx context.Context) bool {
 	const restPerProcess, ageShare = 250 * time.Microsecond, 1000
 	rest := max(time.Millisecond, time.Duration(len(w.processes))*restPerProcess)
+	if w.departures != nil { // No release comes before the last rounds' end, and a signal will still be waiting then.
+		const usualRounds = 50 * time.Millisecond
+		wait.For(w.sending, usualRounds)
+	}
 	for began := time.Now(); wait.For(ctx, rest+time.Since(began)/ageShare); {
-		if len(w.late()) > 0 || slices.ContainsFunc(w.containers, (*wrapper.Record).IsToldToStop) || w.isSent.Load() && w.departures.haveFileEvents() {
+		if len(w.late()) > 0 || slices.ContainsFunc(w.containers, (*wrapper.Record).IsToldToStop) || w.sending.Err() != nil && w.departures.haveFileEvents() {
 			return true
 		}
 	}

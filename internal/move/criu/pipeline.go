@@ -557,6 +557,7 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 // Resume implements mover.Mover.
 func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	stamp.At("resume")
+	p.urgency.awaitLowered()
 	p.endSignalWatch()
 	if p.trees == nil && !t.Untouched { // the last mover died in a move
 		priority.Sweep()

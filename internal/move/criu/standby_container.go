@@ -290,11 +290,14 @@ func (a *arrivingContainer) arrange(s surroundings) (err error) {
 	return a.surroundings.write(s)
 }
 
-func (a *arrivingContainer) hold() error {
-	// The files have arrived. To mirror a rename, their carrier may have removed a directory that had a mount below it.
+func (a *arrivingContainer) checkMounts() error {
 	if err := a.surroundings.checkMounts(); err != nil {
 		return fmt.Errorf("at the target, %w", err)
 	}
+	return nil
+}
+
+func (a *arrivingContainer) hold() error {
 	if a.charger.owed {
 		if err := a.container.charge(context.Background(), a.member, a.root, true); err != nil {
 			return err

@@ -50,7 +50,7 @@ type standbyDeparture struct {
 	sizer    *precopy.Sizer
 	// segments are those that its surroundings last had.
 	segments []int
-	// awaitMemory is set in the freeze, and returns once the lists of robust mutexes have been hidden.
+	// awaitMemory is set in the freeze, and returns once readyMemory has.
 	awaitMemory func() error
 	// out is where the source writes, which is another stream in each part of the move.
 	out struct{ io.Writer }
@@ -160,11 +160,9 @@ func (d *standbyDeparture) copier(tree Tree) copier {
 func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sender, sendRest func() error) error {
 	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
-	lower := p.urgency.raiseParents()
+	lowerParents := p.urgency.raiseParents()
 	err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).stop(tree) })
-	var lowering sync.WaitGroup
-	defer lowering.Wait()
-	lowering.Go(lower)
+	lowerParents()
 	if err != nil {
 		return mover.Fallback(err)
 	}
@@ -172,19 +170,20 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 	if err := p.watchSignals(t); err != nil {
 		return err
 	}
-	if err := p.ready(t, func(tree *Tree) error { return p.departureOf(tree).measure(*tree) }); err != nil {
-		return err
-	}
 	defer p.departures.shareMaps()()
 	var own, shared errgroup.Group
-	hideLists := sync.OnceValue(func() error { return p.hideRobustLists(out) })
-	shared.Go(hideLists)
+	readyMemory := sync.OnceValue(func() error { return p.readyMemory(t, out) })
 	for i, d := range p.departures {
 		tree := p.trees[i]
-		d.awaitMemory = hideLists
+		d.awaitMemory = readyMemory
 		own.Go(stamped("source: last round sent", func() error { return d.sendLastRound(tree, out) }))
-		shared.Go(func() error { return sendFootprint(d.sizer.Footprint(), tree, out) })
-		own.Go(stamped("source: surroundings sent", func() error { return d.sendSurroundings(tree, out) }))
+		shared.Go(func() error {
+			if err := readyMemory(); err != nil {
+				return err
+			}
+			return sendFootprint(d.sizer.Footprint(), tree, out)
+		})
+		own.Go(stamped("source: surroundings sent", out.flushAfter(func() error { return d.sendSurroundings(tree, out) })))
 		own.Go(stamped("source: alone", func() error {
 			if err := d.workload.hold(); err != nil {
 				return err
@@ -193,7 +192,7 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 			return d.workload.check(tree)
 		}))
 	}
-	shared.Go(stamped("source: carried", sendRest))
+	shared.Go(stamped("source: carried", out.flushAfter(sendRest)))
 	shared.Go(func() error { return p.sendOutskirts(t, out) })
 	shared.Go(stamped("source: checked", func() error { return p.check(t, p.trees, standing) }))
 	refusal := own.Wait()
@@ -207,12 +206,20 @@ func (p *Pipeline) freezeForStandbys(_ context.Context, t mover.Task, out *sende
 		return mover.Fallback(err)
 	}
 	if p.signals != nil {
-		p.signals.isSent.Store(true)
+		p.signals.noteSent()
 	}
 	if p.departures.haveFileEvents() { // The files that were sent may have that change, and the copy would never hear of it.
 		return mover.Obstacle{Reason: "files that the task watches changed while it was frozen", Remedy: "try again", Passing: true}
 	}
 	return nil
+}
+
+// readyMemory makes the source's own changes to the stopped task's, for which the last round's pages wait.
+func (p *Pipeline) readyMemory(t mover.Task, out *sender) error {
+	if err := p.hideRobustLists(out); err != nil {
+		return err
+	}
+	return p.ready(t, func(tree *Tree) error { return p.departureOf(tree).measure(*tree) })
 }
 
 // shareMaps has the steps of a freeze share one list of each stopped process's areas, until end is called.

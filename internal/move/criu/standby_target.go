@@ -27,6 +27,9 @@ type standbyTarget interface {
 	launched(ctx context.Context) error
 	// arrange gives the standby its source's surroundings: once before the rounds, and again in the freeze.
 	arrange(surroundings) error
+	// checkMounts follows the last of the task's files. To mirror a rename, their carrier may have removed a directory that had a mount
+	// below it.
+	checkMounts() error
 	// hold keeps the finished standby from running when its tracer has let go, until the workload's Resume.
 	hold() error
 	close()
@@ -35,7 +38,9 @@ type standbyTarget interface {
 // A standbyArrival is one tree that a standby carries.
 type standbyArrival struct {
 	workload standbyTarget
-	in       *relay
+	// checkMounts makes the workload's check once. That waits for a lock of the whole machine's, so it begins while the standby is finished.
+	checkMounts func() error
+	in          *relay
 	// ended is closed once the engine has given a standby or a failure.
 	ended   chan struct{}
 	standby *standby.StandbyTree
@@ -77,6 +82,7 @@ func (p *Pipeline) launchStandbys(ctx context.Context, openings []opening) error
 	var jobs errgroup.Group
 	for i, tree := range p.trees {
 		a := &standbyArrival{workload: host.standbyTarget(tree), in: newRelay(), ended: make(chan struct{})}
+		a.checkMounts = sync.OnceValue(a.workload.checkMounts)
 		p.arrivals = append(p.arrivals, a)
 		go a.build(engine, func(paths []string) (func(bool), error) { return notePassingNames(p.GhostNotes, tree, paths) })
 		jobs.Go(func() error {
@@ -155,6 +161,9 @@ func (p *Pipeline) restoreStandbys(t mover.Task, state io.Reader, streams reader
 	giveUp(cmp.Or(unreceived, errors.New("the source has left a stream out")))
 	for _, lastRound := range lastRounds {
 		lastRound.end()
+	}
+	for i := 0; i < len(p.arrivals) && unreceived == nil; i++ {
+		jobs.Go(p.arrivals[i].checkMounts)
 	}
 	unfinished := jobs.Wait()
 	if err := cmp.Or(unreceived, mover.Fallback(unfinished)); err != nil {
@@ -238,6 +247,9 @@ func (a *standbyArrival) finish(lastRound io.Reader, finishMemory func() error) 
 
 // handOver has the workload hold the finished standby in the place of its tracer.
 func (a *standbyArrival) handOver() error {
+	if err := a.checkMounts(); err != nil {
+		return err
+	}
 	if err := a.workload.hold(); err != nil {
 		return err
 	}

@@ -136,6 +136,18 @@ func (s *sender) flushable(name string, write func(*stream) error) error {
 	return err
 }
 
+// flushAfter returns a job that runs another, and then passes on whatever the streams have written, so that the target can act on it.
+func (s *sender) flushAfter(job func() error) func() error {
+	return func() error {
+		if err := job(); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.out.Flush()
+	}
+}
+
 // close says that every stream is whole.
 func (s *sender) close() error {
 	if _, err := s.entry(endName, nil); err != nil {

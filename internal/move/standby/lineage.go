@@ -89,6 +89,8 @@ type relative struct {
 	// parent is nil for the first. parentThread is the own id of the thread whose child it is.
 	parent       *relative
 	parentThread int
+	// threads has the caller's ids for its own.
+	threads []int
 	// These are its own ids. Either is zero if it is led from outside the PID namespace.
 	group, session int
 }
@@ -140,13 +142,15 @@ func (r *relative) readLeaders() error {
 
 func hasVanished(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
-// listChildren returns them with only their ids and their parent.
+// listChildren returns them with only their ids and their parent. It notes the process's threads on the way.
 func (r *relative) listChildren(e *Engine) (all []*relative, _ error) {
 	threads, err := peek.OfProcess[parentRecord](e.parents, r.pid)
 	if err != nil {
 		return nil, err
 	}
-	for _, th := range threads {
+	r.threads = make([]int, len(threads))
+	for i, th := range threads {
+		r.threads[i] = th.Place.idAt(e.level)
 		if th.Child == th.NextChild {
 			continue
 		}
@@ -193,6 +197,8 @@ type hold struct {
 	stopped *trace.Frozen
 	// zombie is when the process was born, once it has been found to have ended.
 	zombie uint64
+	// threads are those that the last walk has found.
+	threads []int
 }
 
 func (l *lineage) holdOf(pid int) *hold {
@@ -279,6 +285,7 @@ func (l *lineage) examine(v *visit) (err error) {
 	} else if v.children, err = v.listChildren(l.engine); err != nil {
 		return err
 	}
+	v.hold.threads = v.threads
 	if v.parent == nil && len(v.children) == 0 {
 		return nil // A lone process's freeze is spared the rest.
 	}
@@ -330,7 +337,7 @@ func (h *hold) stop(pid int, clockCode trace.Code) error {
 		return nil
 	}
 	err := h.do(func() (err error) {
-		h.stopped, err = trace.Freeze(pid, clockCode)
+		h.stopped, err = trace.Freeze(pid, clockCode, h.threads...)
 		return err
 	})
 	if err != nil {

@@ -101,7 +101,8 @@ func (m pagemap) scanWithout(empty uint64, s Span, flags uint64, visit func(regi
 func (m pagemap) each(r scanRequest, visit func(region)) error {
 	found := regionBuffers.Get().(*[4096]region)
 	defer regionBuffers.Put(found)
-	r.regions, r.room = &found[0], uint64(len(found))
+	// The kernel allocates as much room of its own for each call, up to 12 KiB, and most spans are small.
+	r.regions, r.room = &found[0], min(uint64(len(found)), r.Size()/page+1)
 	for r.Start < r.End {
 		n, err := m.ask(&r)
 		if err != nil {
