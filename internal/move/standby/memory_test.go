@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -127,21 +126,4 @@ func TestAStandbyThatIsGivenUpLeavesASharedFileAsItWas(t *testing.T) {
 	if !bytes.Equal(must(os.ReadFile(c.volume+"/mutex")), must(os.ReadFile(c.oldVolume+"/mutex"))) {
 		t.Error("its mutex has been marked as abandoned")
 	}
-}
-
-func TestAStandbyHasThePagesOfFilesThatItsSourceHasRead(t *testing.T) {
-	k := start(t, compile(t, "kinds"), "dropper")
-	k.ask()
-	filePages := func(pid int) (kibibytes int) {
-		_, rest, _ := strings.Cut(string(must(os.ReadFile(procPath(pid, "smaps")))), "r-xp") // That is the program's code.
-		_, rest, _ = strings.Cut(rest, "\nRss:")
-		return must(strconv.Atoi(strings.Fields(rest)[0]))
-	}
-	k.beforeRelease = func(standby int) {
-		if has, want := filePages(standby), filePages(k.pid); has == 0 && want > 0 {
-			t.Errorf("the standby has none of its code, and its source has %d KiB", want)
-		}
-	}
-	k.mustMove()
-	k.ask()
 }

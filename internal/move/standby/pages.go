@@ -26,8 +26,6 @@ type filePageList struct {
 	Send []byte
 	// Copied counts the bytes of all such pages.
 	Copied uint64
-	// Resident has the bytes of the spans that the standby should read from its files. A target of 0.7 passes over them.
-	Resident []byte
 }
 
 const hugeSize = 2 << 20
@@ -55,7 +53,7 @@ func (filePageKind) send(s *Source) error {
 	if s.tree.isTrial {
 		return nil
 	}
-	if err := s.put(filePageList{bytesOfAll(s.changes.OfFiles), s.changes.Copied, bytesOfAll(s.listResident())}); err != nil {
+	if err := s.put(filePageList{bytesOfAll(s.changes.OfFiles), s.changes.Copied}); err != nil {
 		return err
 	}
 	return sendPages(s, s.changes.OfFiles)
@@ -112,9 +110,6 @@ func (filePageKind) receive(t *Standby) error {
 		return err
 	}
 	if err := receivePages(t, fromBytes[precopy.Span](list.Send), nil); err != nil {
-		return err
-	}
-	if err := mapResident(t, fromBytes[precopy.Span](list.Resident)); err != nil {
 		return err
 	}
 	return t.mapped.checkCopies(t, list.Copied)

@@ -98,8 +98,6 @@ type Source struct {
 	stoppedAt Clocks
 	// hasAwaitedAIO says that the stop has waited for its asynchronous I/O.
 	hasAwaitedAIO bool
-	// hasListedResident says that the target has been told which pages of files to read.
-	hasListedResident bool
 
 	rings []sourceRing
 	// watchedPaths has "" for an inode that has been sought in vain. watchers are the inotify descriptors that rounds have met.

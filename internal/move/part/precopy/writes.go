@@ -202,14 +202,6 @@ func (w *Writes) Read(spans []Span, b []byte) bool {
 	return whole
 }
 
-// Resident lists the pages of a file's area that the process has mapped, and has not written. It may miss any.
-func (w *Writes) Resident(s Span) []Span {
-	var pages set
-	request := scanRequest{Span: s, required: isPresent | isFile, reports: isPresent}
-	_ = w.tracker.pagemap.each(request, func(r region) { pages.add(r.Span) }) // The area may have gone.
-	return pages
-}
-
 // Close leaves the process as it was.
 func (w *Writes) Close() { w.tracker.release() }
 
