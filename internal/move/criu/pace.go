@@ -48,14 +48,16 @@ func (r round) restAfter(last time.Duration) time.Duration {
 
 // A pace decides what follows each of a copier's rounds.
 type pace struct {
-	largest      round
-	latest       round // of those with over manyBytes
-	last, total  uint64
-	stuck, level int
-	ready        bool
-	early, idle  time.Duration // spent in early rounds, and since it was ready
-	rest         time.Duration // the last
-	held         time.Duration // for which throttles have kept the task from running
+	largest     round
+	latest      round // of those with over manyBytes
+	last, total uint64
+	stuck       int
+	level       int // of the throttle
+	highest     int // that the level has been
+	previous    round
+	ready       bool
+	early, idle time.Duration // spent in early rounds, and since it was ready
+	rest        time.Duration // the last
 }
 
 type plan struct {
@@ -80,8 +82,19 @@ func (p *pace) throttle(bytes uint64) int {
 	}
 	if !p.shrinks(bytes) && bytes > manyBytes && p.onLink(bytes) > longRound && p.level < len(throttles)-1 {
 		p.level, p.stuck = p.level+1, 0
+		p.highest = max(p.highest, p.level)
 	}
 	return throttles[p.level]
+}
+
+// ease lowers the throttle after a short round, as far as the task would still write at only half the rate of its link. A task whose
+// rounds are short because of its throttle so keeps that.
+func (p *pace) ease(r round) {
+	// The round's bytes were written since the previous one began, in the part of that time for which the task ran.
+	ran := (p.previous.took + p.rest) * time.Duration(100-max(p.previous.throttle, r.throttle)) / 100
+	for p.level > 0 && 2*p.onLink(r.bytes)*time.Duration(100-throttles[p.level-1])/100 <= ran {
+		p.level--
+	}
 }
 
 func (p *pace) after(r round) (next plan) {
@@ -91,19 +104,20 @@ func (p *pace) after(r round) (next plan) {
 	if r.bytes > manyBytes {
 		p.latest = r
 	}
-	p.held += r.took * time.Duration(r.throttle) / 100
 	if !p.shrinks(r.bytes) {
 		p.stuck++
 	}
 	p.last, p.total = r.bytes, p.total+r.bytes
 	short := r.bytes <= fewBytes || p.onLink(r.bytes) <= shortRound
 	if short {
+		p.ease(r)
 		next.rest = max(leastRest, r.took-p.onLink(r.bytes)) // so that looking for changes takes half a core at most
 	}
 	if p.ready && next.rest > 0 && r.bytes <= quietBytes {
 		next.rest = max(next.rest, min(r.restAfter(p.rest), longestRest))
 	}
-	if p.rest = next.rest; r.early {
+	p.rest, p.previous = next.rest, r
+	if r.early {
 		p.early += r.took + next.rest
 	}
 	if p.ready {

@@ -75,3 +75,29 @@ func TestATaskIsNotThrottledForTheSlownessOfItsFirstCopy(t *testing.T) {
 		t.Errorf("it is throttled by %d%% to shorten a round of 20 ms", percent)
 	}
 }
+
+func TestAThrottleFallsOnceTheTaskWritesLess(t *testing.T) {
+	const link = 100 << 20
+	for _, c := range []struct {
+		dirtied  float64 // as a share of the link, after a burst that has raised the throttle to its top
+		throttle int
+	}{
+		{0, 0},
+		{0.1, 0},
+		{0.8, 50},
+		{3, 90},
+	} {
+		var p pace
+		bytes := uint64(64 << 20)
+		for i := range 15 {
+			percent, took := p.throttle(bytes), time.Millisecond+time.Duration(bytes)*time.Second/link
+			next := p.after(round{bytes: bytes, took: took, throttle: percent})
+			if i >= len(throttles) {
+				bytes = uint64((took + next.rest).Seconds() * link * c.dirtied * float64(100-throttles[p.level]) / 100)
+			}
+		}
+		if percent := throttles[p.level]; percent != c.throttle {
+			t.Errorf("%+v: it is throttled by %d%%, with rounds of %d KiB", c, percent, bytes>>10)
+		}
+	}
+}

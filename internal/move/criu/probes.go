@@ -18,7 +18,7 @@ import (
 // probePoll is far below a probe's shortest timeout, which is a second.
 const probePoll = 20 * time.Millisecond
 
-type throttleFunc = func(ctx context.Context, percent *atomic.Int64)
+type throttleFunc = func(ctx context.Context, percent *atomic.Int64) (held time.Duration)
 
 // isProbed reports whether a runtime has started a process in one of the task's containers, or kubelet is probing its pod.
 func (p *Pipeline) isProbed() bool {
@@ -36,11 +36,10 @@ func (p *Pipeline) isProbed() bool {
 
 // sparingProbes returns a throttle that lets the task run freely whenever it is being probed.
 func sparingProbes(throttle throttleFunc, isProbed func() bool) throttleFunc {
-	return func(ctx context.Context, wanted *atomic.Int64) {
+	return func(ctx context.Context, wanted *atomic.Int64) (held time.Duration) {
 		var percent atomic.Int64
 		var throttling sync.WaitGroup
-		defer throttling.Wait()
-		throttling.Go(func() { throttle(ctx, &percent) })
+		throttling.Go(func() { held = throttle(ctx, &percent) })
 		for {
 			began := time.Now()
 			if wanted.Load() == 0 || isProbed() {
@@ -49,7 +48,8 @@ func sparingProbes(throttle throttleFunc, isProbed func() bool) throttleFunc {
 				percent.Store(wanted.Load())
 			}
 			if !wait.For(ctx, max(probePoll, 3*time.Since(began))) { // A look at many processes must not take a core.
-				return
+				throttling.Wait()
+				return held
 			}
 		}
 	}

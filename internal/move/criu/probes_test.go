@@ -14,7 +14,11 @@ func TestAThrottleLetsATaskAnswerItsProbes(t *testing.T) {
 		var applied atomic.Pointer[atomic.Int64]
 		var probed atomic.Bool
 		wanted.Store(90)
-		go sparingProbes(func(_ context.Context, percent *atomic.Int64) { applied.Store(percent) }, probed.Load)(t.Context(), &wanted)
+		throttle := func(_ context.Context, percent *atomic.Int64) time.Duration {
+			applied.Store(percent)
+			return 0
+		}
+		go sparingProbes(throttle, probed.Load)(t.Context(), &wanted)
 		for _, want := range []int64{90, 0, 90} {
 			probed.Store(want == 0)
 			time.Sleep(2 * probePoll)

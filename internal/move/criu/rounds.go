@@ -23,7 +23,7 @@ type copier struct {
 	// a freeze would be long now, but may not be later.
 	round func(ctx context.Context, to io.Writer, found func(bytes uint64)) (early bool, err error)
 	// throttle is set for memory. It holds the task back for a percentage of the time, until ctx ends.
-	throttle func(ctx context.Context, percent *atomic.Int64)
+	throttle throttleFunc
 }
 
 // rounds runs copiers, each at its own pace. When all are ready it asks for the task's turn to freeze, and they go on until
@@ -74,11 +74,12 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 	var p pace
 	var sent uint64
 	var percent atomic.Int64
+	var held time.Duration
 	var throttling sync.WaitGroup
 	defer throttling.Wait()
 	end, cancel := context.WithCancel(end)
 	defer cancel()
-	throttle := sync.OnceFunc(func() { throttling.Go(func() { c.throttle(end, &percent) }) })
+	throttle := sync.OnceFunc(func() { throttling.Go(func() { held = c.throttle(end, &percent) }) })
 	for stale := false; ctx.Err() == nil && (stale || end.Err() == nil); {
 		began, before := time.Now(), sent
 		early, err := c.round(ctx, to, func(bytes uint64) {
@@ -100,6 +101,7 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		if sent > before {
 			stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, throttled by %d%%, then %+v", c.stream, (sent-before)>>10, time.Since(began), percent.Load(), next))
 		}
+		percent.Store(min(percent.Load(), int64(throttles[p.level]))) // The level may have fallen, and a rest can be long.
 		if next.ready {
 			ready()
 		}
@@ -107,9 +109,11 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		wait.For(end, next.rest)
 		stale = next.rest > staleRest && time.Since(rested) > staleRest
 	}
-	if p.held > 0 {
+	cancel()
+	throttling.Wait()
+	if held > 0 {
 		const text = "it writes almost as fast as its link, so it was throttled by up to %d%%, and lost %v of running time"
-		mover.Warn(ctx, fmt.Sprintf(text, throttles[p.level], p.held.Round(time.Millisecond)))
+		mover.Warn(ctx, fmt.Sprintf(text, throttles[p.highest], held.Round(time.Millisecond)))
 	}
 	return context.Cause(ctx)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"perch.example/perch/internal/linux/kernelstate"
 )
@@ -49,14 +50,14 @@ func (*Engine) NewSource(int, io.Writer, SourceOptions) (*SourceTree, error) {
 }
 func (*Engine) Receive(io.Reader, TargetOptions) (*StandbyTree, error) { return nil, errProcessor }
 
-func (*SourceTree) Round() (uint64, error)                  { return 0, errProcessor }
-func (*SourceTree) Throttle(context.Context, *atomic.Int64) {}
-func (*SourceTree) Stop() error                             { return errProcessor }
-func (*SourceTree) Stopped() []int                          { return nil }
-func (*SourceTree) Segments() []int                         { return nil }
-func (*SourceTree) Thaw()                                   {}
-func (*SourceTree) Freeze() error                           { return errProcessor }
-func (*SourceTree) Close()                                  {}
+func (*SourceTree) Round() (uint64, error)                                { return 0, errProcessor }
+func (*SourceTree) Throttle(context.Context, *atomic.Int64) time.Duration { return 0 }
+func (*SourceTree) Stop() error                                           { return errProcessor }
+func (*SourceTree) Stopped() []int                                        { return nil }
+func (*SourceTree) Segments() []int                                       { return nil }
+func (*SourceTree) Thaw()                                                 {}
+func (*SourceTree) Freeze() error                                         { return errProcessor }
+func (*SourceTree) Close()                                                {}
 
 func (*Company) Check() error { return errProcessor }
 

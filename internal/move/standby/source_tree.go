@@ -30,8 +30,8 @@ type SourceTree struct {
 	all  []*Source
 	// isTrial says that no target listens, and that nothing may stop the task.
 	isTrial bool
-	// writers has the ids of all, for the throttle.
-	writers atomic.Pointer[[]int]
+	// writers are the processes that the last round found, for the throttle.
+	writers precopy.Writers
 	// stopped is nil unless the processes are.
 	stopped []*relative
 	// seen has those that the last round found steady, and is nil before the first.
@@ -139,7 +139,18 @@ func (tree *SourceTree) Round() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if !tree.isTrial {
+		tree.writers.Set(pidsOf(found))
+	}
 	return tree.round(found)
+}
+
+func pidsOf(processes []*relative) []int {
+	pids := make([]int, len(processes))
+	for i, r := range processes {
+		pids[i] = r.pid
+	}
+	return pids
 }
 
 var errAfterFreeze = errors.New("a move has only one freeze, and no round after it")
@@ -160,14 +171,13 @@ func (tree *SourceTree) round(found []*relative) (uint64, error) {
 			return 0, err
 		}
 	}
-	bytes, writers := tree.sharedBytes, make([]int, len(tree.all))
-	for i, s := range tree.all {
-		bytes, writers[i] = bytes+s.pageBytes, s.pid
+	bytes := tree.sharedBytes
+	for _, s := range tree.all {
+		bytes += s.pageBytes
 		if s.failure == nil && tree.observer.isDue {
 			delete(tree.failingSince, s.relative.key())
 		}
 	}
-	tree.writers.Store(&writers)
 	return bytes, tree.root.stream.Flush()
 }
 
@@ -296,8 +306,8 @@ func (r *relative) isUnchanged(e *Engine) bool {
 }
 
 // Throttle keeps the task from running for a percentage of the time, until ctx ends. It must have returned before Stop.
-func (tree *SourceTree) Throttle(ctx context.Context, percent *atomic.Int64) {
-	precopy.Throttle(ctx, percent, &tree.writers)
+func (tree *SourceTree) Throttle(ctx context.Context, percent *atomic.Int64) (held time.Duration) {
+	return tree.writers.Throttle(ctx, percent)
 }
 
 // Stop stops every thread as its tracer, so the task runs on if the caller dies. It does nothing to a task that is stopped.

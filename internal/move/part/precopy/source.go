@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"perch.example/perch/internal/move/priority"
@@ -45,9 +44,9 @@ type Source struct {
 	annex    Span            // what is free of it
 	unwanted []Span          // of the arena, and yet to be dropped
 	gaveUp   error
-	missed   error                 // why a process was still not tracked at the freeze
-	writers  atomic.Pointer[[]int] // the tracked processes
-	unshared []Span                // of the arena, and yet to be made objects
+	missed   error   // why a process was still not tracked at the freeze
+	writers  Writers // the tracked processes
+	unshared []Span  // of the arena, and yet to be made objects
 
 	frozen map[Process]*frozen
 }
@@ -141,7 +140,7 @@ func (s *Source) errForked() error {
 func (s *Source) giveUp(why error) {
 	s.gaveUp = why
 	s.retire(func(*tracker) bool { return true })
-	s.writers.Store(nil)
+	s.writers.Set(nil)
 }
 
 // findObjects is the kernel's. It retires the objects that can no longer be staged, and may take on new ones.
@@ -225,7 +224,7 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 		r.changes = append(r.changes, t.comparePatches()...)
 	}
 	r.changes = append(changesOf(found), r.changes...)
-	s.writers.Store(&writers)
+	s.writers.Set(writers)
 	return s.checkNoPins(processes)
 }
 
