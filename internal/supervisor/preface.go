@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"os"
 	"sync"
 
 	"perch.example/perch/internal/move/bypass"
+	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
@@ -23,6 +25,8 @@ func sendPreface(ctx context.Context, t mover.Task, pipe io.Writer, write func(c
 	if _, err := io.WriteString(pipe, bypassMark); err != nil {
 		return err
 	}
+	ctx, lighten := weighBypass(ctx)
+	defer lighten()
 	w := bypass.NewWriter(ctx, pipe)
 	defer w.Close()
 	r := &bypassedRounds{step: ctx, preface: w, turn: make(chan struct{})}
@@ -77,6 +81,32 @@ func receivePreface(ctx context.Context, pipe io.Reader) (_ *bufio.Reader, done 
 		return rest, func() {}
 	}
 	_, _ = rest.Discard(len(bypassMark))
+	ctx, lighten := weighBypass(ctx)
 	r := bypass.NewReader(ctx, rest)
-	return bufio.NewReader(r), r.Close
+	return bufio.NewReader(r), func() {
+		r.Close()
+		lighten()
+	}
+}
+
+// weighBypass returns a context whose bypass adds to the mover's weight once it is connected. lighten must follow its close.
+func weighBypass(ctx context.Context) (_ context.Context, lighten func()) {
+	a := &weighingAgent{Agent: bypass.AgentOf(ctx), lighten: func() {}}
+	if a.Agent != nil {
+		ctx = bypass.WithAgent(ctx, a)
+	}
+	return ctx, func() { a.lighten() }
+}
+
+type weighingAgent struct {
+	bypass.Agent
+	lighten func()
+}
+
+func (a *weighingAgent) Connect(ctx context.Context) (socket *os.File, key []byte, err error) {
+	socket, key, err = a.Agent.Connect(ctx)
+	if err == nil {
+		a.lighten = priority.Carry()
+	}
+	return socket, key, err
 }

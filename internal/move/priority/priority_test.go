@@ -38,6 +38,10 @@ func playMover(task string) {
 		func() { lower = RaiseParents([]string{task}) },
 		func() { Raise([]string{task})() },
 		func() { lower() },
+		func() { lower = Carry() },
+		func() { relax = Hurry() },
+		func() { lower() },
+		func() { relax() },
 	} {
 		lines.Scan()
 		step()
@@ -192,6 +196,20 @@ func TestAStopRaisesEveryParentUntilItEndsOrItsMoverDies(t *testing.T) {
 		r.taskHas(podWeight, containerWeight)
 		if got := r.weight(tasks); got != tasks.OrdinaryWeight() {
 			t.Errorf("after the stop the top has %d", got)
+		}
+	}
+}
+
+func TestAMoverThatCarriesBytesWeighsMoreAndLeavesAFreezeAlone(t *testing.T) {
+	r := newRig(t)
+	light, raised := r.weight(r.mover), r.mover.RaisedWeight()
+	for range 7 {
+		r.step()
+	}
+	for i, want := range []int{carryFactor * light, raised, raised, light} {
+		r.step()
+		if got := r.weight(r.mover); got != want {
+			t.Errorf("after step %d the mover has %d, want %d", i, got, want)
 		}
 	}
 }
