@@ -177,7 +177,11 @@ func (r *Reader) addPiped(f *frame, err error) bool {
 // readSocket closes a socket that fails or brings anything unsound. The source then uses the pipe.
 func (r *Reader) readSocket(conn net.Conn, s *sealer) {
 	defer func() { _ = conn.Close() }()
-	from := bufio.NewReader(conn) // which joins a small frame to its header
+	socket, err := newLowWaterReader(conn)
+	if err != nil {
+		return
+	}
+	from := bufio.NewReaderSize(socket, smallRead)
 	for number := uint64(0); ; number++ {
 		f, err := readFrame(from, tagSize)
 		if err != nil {
