@@ -177,11 +177,7 @@ func (r *Reader) addPiped(f *frame, err error) bool {
 // readSocket closes a socket that fails or brings anything unsound. The source then uses the pipe.
 func (r *Reader) readSocket(conn net.Conn, s *sealer) {
 	defer func() { _ = conn.Close() }()
-	socket, err := newLowWaterReader(conn)
-	if err != nil {
-		return
-	}
-	from := bufio.NewReaderSize(socket, smallRead)
+	from := bufio.NewReader(conn) // which joins a small frame to its header
 	for number := uint64(0); ; number++ {
 		f, err := readFrame(from, tagSize)
 		if err != nil {
