@@ -1,6 +1,7 @@
 package tcpstate
 
 import (
+	"cmp"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -71,7 +72,10 @@ func TestAWindowThatHasJustClosedIsProbedAfterAMoveWithinAMachine(t *testing.T) 
 	client.stopTimers()
 	c, s := connection(client, server)
 	eventually(t, "the window has closed", func() bool {
-		_, _ = unix.Write(*c, noise[:10_000])
+		// No write passes an open window, since only the stopped timer would fill one that is smaller than a segment.
+		if now := info(c); now.Unacked == 0 && now.Notsent_bytes == 0 {
+			must(unix.Write(*c, noise[:cmp.Or(min(now.Snd_wnd, 10_000), 10_000)]))
+		}
 		exchange(client, server)
 		return info(c).Snd_wnd == 0 && info(c).Unacked == 0 && info(c).Notsent_bytes > 0
 	})

@@ -59,6 +59,9 @@ func TestServerThatKeepsOverflowingItsDeviceMovesAtTheSecondTry(t *testing.T) {
 		if server.move(); server.moved != try {
 			t.Fatalf("try %d leaves it with %d moves", try, server.moved)
 		}
+		server.watch.mu.Lock()
+		server.watch.startKeeping() // The second try comes within keepAfter, however slowly the replies are read.
+		server.watch.mu.Unlock()
 		finish(t, client, server, ends)
 	}
 }
