@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/priority"
 )
 
 // A userfault is a userfaultfd whose protection the kernel lifts by itself, at a page's first write.
@@ -28,7 +29,9 @@ const userfaultFlags = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY, which needs no
 
 // openUserfault returns one for a process, which only that can open.
 func openUserfault(pid int) (*userfault, error) {
+	lower := priority.RaiseIfLate(pid)
 	file, err := trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags)
+	lower()
 	u := &userfault{File: file}
 	if err == nil {
 		err = u.begin()
