@@ -19,11 +19,18 @@ func TestAThrottleLetsATaskAnswerItsProbes(t *testing.T) {
 			return 0
 		}
 		go sparingProbes(throttle, probed.Load)(t.Context(), &wanted)
-		for _, want := range []int64{90, 0, 90} {
-			probed.Store(want == 0)
-			time.Sleep(2 * probePoll)
-			if got := applied.Load().Load(); got != want {
-				t.Errorf("with a probe: %v, the task is held for %d%% of the time", probed.Load(), got)
+		for i, step := range []struct {
+			probed bool
+			lasts  time.Duration
+			want   int64
+		}{
+			{false, 2 * probePoll, 90}, {true, slowProbe / 2, 0}, {false, 2 * probePoll, 90},
+			{true, 2 * slowProbe, 0}, {false, slowProbeRest / 2, 0}, {false, slowProbeRest, 90},
+		} {
+			probed.Store(step.probed)
+			time.Sleep(step.lasts)
+			if got := applied.Load().Load(); got != step.want {
+				t.Errorf("after step %d, %+v, the task is held for %d%% of the time", i, step, got)
 			}
 		}
 	})
