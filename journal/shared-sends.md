@@ -14,7 +14,7 @@ A profile of such a caller had 37% in sends, 14% in its device, and under 15% in
   A receiver takes any task's packet from any socket, so the format is unchanged.
 - **A pair that sends 64 packets in 16 ms is busy** for 10 s, and has its own channel, cores and queues. If that is the shared one, the quiet pairs move away.
 - **A pair joins a channel only after a pause of 16 ms,** so its packets stay in order. To become busy can reorder them once. [Pooling without that rule](outlet.md#pooling-by-host-was-not-taken) was rejected earlier.
-- **A search that finds a direct way gives its source port to the shared channel.** Otherwise each spurious retry would take one more pair out of it for good.
+- **A search tries the task's own socket, and the way that it finds becomes the shared channel.** So quiet pairs leave a socket that another task has filled. If the others did not follow, each spurious retry would take one more pair out of it for good.
 - **Riders** (`path/riders.go`). On a lane whose packets change peer 1,000 times a second, an acknowledgement of one segment waits up to 4 ms, as a receipt does.
   Both leave with the next packet for their host. An acknowledgement of a SYN or of two segments, or one with SACK, never waits. One that data on its connection overtakes is left out.
 

@@ -15,8 +15,8 @@ type fanOut struct {
 	*rig
 	servers []addr.ID
 	sent    []sentPacket
-	// blocked is a source port whose packets vanish, or zero.
-	blocked uint8
+	// blocked, if set, picks the channels whose packets vanish.
+	blocked func(wire.Steer) bool
 }
 
 type sentPacket struct {
@@ -30,7 +30,7 @@ func (f *fanOut) Send(to addr.Locator, m wire.Message) {
 	channel := wire.ChannelOf(to, m)
 	if data, ok := m.(*wire.Data); ok && to == hostA {
 		f.sent = append(f.sent, sentPacket{channel, data.Dst, string(data.Payload)})
-		if channel.Steer.Port() == f.blocked {
+		if f.blocked != nil && f.blocked(channel.Steer) {
 			return
 		}
 	}
@@ -134,16 +134,24 @@ func TestAPairChangesToASharedChannelOnlyAfterAPause(t *testing.T) {
 	}
 }
 
-func TestOnePairsSearchTakesTheSharedChannelOffABadPath(t *testing.T) {
-	f := newFanOut(t)
-	f.blocked = f.sent[0].channel.Steer.Port()
-	f.run(time.Second)
-	f.call(f.servers[3], plainSegment(1, "scout"))
-	f.run(time.Second)
-	f.sent = nil
-	f.callAll()
-	if channels := f.channels(); len(channels) != 1 || channels[0].Steer.Port() == f.blocked {
-		t.Errorf("port %d is blocked, and the pairs took %v", f.blocked, channels)
+func TestOnePairsSearchTakesTheSharedChannelOffABadWay(t *testing.T) {
+	for name, wayOf := range map[string]func(wire.Steer) int{
+		"a path that fails":     func(s wire.Steer) int { return int(s.Port()) },
+		"a socket that is full": wire.Steer.Bucket,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFanOut(t)
+			bad := wayOf(f.sent[0].channel.Steer)
+			f.blocked = func(s wire.Steer) bool { return wayOf(s) == bad }
+			f.run(time.Second)
+			f.call(f.servers[3], plainSegment(1, "scout"))
+			f.run(time.Second)
+			f.sent = nil
+			f.callAll()
+			if channels := f.channels(); len(channels) != 1 || f.blocked(channels[0].Steer) {
+				t.Errorf("the pairs took %v", channels)
+			}
+		})
 	}
 }
 

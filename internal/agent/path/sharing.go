@@ -74,13 +74,16 @@ func (p *peer) chooseChannel(host addr.Locator, clock tick) {
 
 func (s *sharing) count() { s.packets = min(s.packets+1, busyPackets) }
 
-// sharePort follows a search that has found a direct way. The shared source port may have led to a path that fails.
-func (p *peer) sharePort(host addr.Locator) {
-	if p.sharing.via == 0 {
-		return
+// leaveSharedSocket comes with each search. The shared channel may lead to the full socket of another task.
+func (p *peer) leaveSharedSocket() {
+	if p.sharing.via != 0 {
+		p.sharing.via = wire.ViaTask(p.id)
 	}
-	shared := p.slot.lane.path.shared.to(host)
-	if via, _ := shared.get(); via == p.sharing.via {
-		shared.set(via, p.port)
+}
+
+// shareFoundWay follows a search that has found a direct way, which the other pairs then take too.
+func (p *peer) shareFoundWay() {
+	if p.sharing.via != 0 {
+		p.slot.lane.path.shared.to(p.host).set(p.sharing.via, p.port)
 	}
 }
