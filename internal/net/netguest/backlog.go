@@ -14,11 +14,17 @@ const (
 	longGap = time.Second
 	// These bound what is then read ahead. Only TCP gains by it.
 	backlogBytes, backlogPackets, backlogOthers = 4 << 20, 4096, turnReads
+
+	// A thawed task is given burstPackets of those that have waited, and then its device is read. Its program
+	// answers the rest within burstLasts.
+	burstPackets, burstLasts = 256, time.Second
 )
 
 // unread follows whether a device's turns leave packets in it.
 type unread struct {
 	since time.Time // when they began to, or zero
+	// Until burstEnds, a queue counts as long from its start, since it can fill the device before it has lasted.
+	burstEnds time.Time
 }
 
 // note follows each turn.
@@ -26,6 +32,8 @@ func (u *unread) note(now time.Time, more bool) {
 	switch {
 	case !more:
 		u.since = time.Time{}
+	case u.since.IsZero() && now.Before(u.burstEnds):
+		u.since = now.Add(-path.QueueAfter)
 	case u.since.IsZero():
 		u.since = now
 	}
@@ -34,6 +42,19 @@ func (u *unread) note(now time.Time, more bool) {
 // pressed reports whether that has lasted so long that the path keeps small TCP segments in an outlet.
 func (u *unread) pressed(now time.Time) bool {
 	return !u.since.IsZero() && now.Sub(u.since) >= path.QueueAfter
+}
+
+// makeRoom reads a device that is being given the packets of a freeze. Each draws an acknowledgement and a reply, and those of
+// thousands of connections would overflow it. No agent has a copy of what is dropped there, and a restored socket that
+// has measured the freeze resends only after seconds.
+func (d *device) makeRoom(now time.Time) {
+	d.behind.burstEnds = now.Add(burstLasts)
+	d.behind.note(now, true)
+	for size, more := 0, true; more && d.watch != nil && size < backlogBytes; {
+		var bytes int
+		bytes, more = d.readSome(now, turnReads, 1)
+		size += max(bytes, turnReads) // reads that fail count too
+	}
 }
 
 // sendBacklog is the turn that follows such a gap. It looks at all that waits before it sends any.

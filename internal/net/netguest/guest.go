@@ -220,12 +220,16 @@ func (g *guest) flow(now time.Time) {
 	if !g.running || g.waking {
 		return
 	}
-	for _, p := range g.waiting {
-		g.Deliver(now, p.from, 0, p.payload)
-	}
-	if g.dropWaiting(); g.device != nil {
+	if g.device != nil {
 		g.device.start()
 	}
+	for i, p := range g.waiting {
+		if g.device != nil && i > 0 && i%burstPackets == 0 {
+			g.device.makeRoom(now)
+		}
+		g.Deliver(now, p.from, 0, p.payload)
+	}
+	g.dropWaiting()
 }
 
 // dropRepeats removes the waiting segments that say only what an earlier one does. Each connection that timed out in the
