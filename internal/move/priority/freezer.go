@@ -1,9 +1,12 @@
 package priority
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"perch.example/perch/internal/linux/cgroup"
@@ -36,9 +39,19 @@ func keepFreezerActive(path string) {
 	}
 }
 
-// removeFrozen undoes keepFreezerActive.
-func removeFrozen(path string) {
-	if root, found := freezerTop(); found {
-		cgroup.Set{root.At(path)}.Remove()
+// sweepFrozen removes the empty cgroups of movers whose own, below movers, have gone. Release 0.7 sweeps only the latter.
+func sweepFrozen(movers cgroup.Cgroup) {
+	root, found := freezerTop()
+	if !found {
+		return
+	}
+	entries, _ := os.ReadDir(root.Dir()) // then the next sweep tries again
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), groupPrefix) {
+			continue
+		}
+		if _, err := os.Stat(movers.At("/" + e.Name()).Dir()); errors.Is(err, fs.ErrNotExist) {
+			cgroup.Set{root.At("/" + e.Name())}.Remove()
+		}
 	}
 }

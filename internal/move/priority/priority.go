@@ -240,6 +240,7 @@ func Sweep() {
 			sweep(root.At("/" + e.Name()))
 		}
 	}
+	sweepFrozen(root)
 }
 
 func sweep(c cgroup.Cgroup) {
@@ -256,7 +257,6 @@ func sweep(c cgroup.Cgroup) {
 		}
 		dead.note()
 	}
-	removeFrozen(c.Path)
 	_ = c.SetWeight(c.OrdinaryWeight()) // for a CRIU that has outlived the mover, and keeps the cgroup
 	cgroup.Set{c}.Remove()
 }

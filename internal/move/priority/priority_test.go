@@ -113,6 +113,7 @@ func (r *rig) killAndAwaitSweep() {
 		r.must(unix.Flock(int(dir.Fd()), unix.LOCK_EX))
 		r.must(dir.Close())
 	}
+	Sweep() // That process may be of release 0.7, which leaves the frozen cgroup.
 }
 
 func (r *rig) weight(c cgroup.Cgroup) int {
@@ -211,5 +212,25 @@ func TestAMoverThatCarriesBytesWeighsMoreAndLeavesAFreezeAlone(t *testing.T) {
 		if got := r.weight(r.mover); got != want {
 			t.Errorf("after step %d the mover has %d, want %d", i, got, want)
 		}
+	}
+}
+
+func TestAFrozenCgroupGoesThoughAnOlderReleaseHasSweptItsMover(t *testing.T) {
+	r := newRig(t)
+	freezer, found := freezerTop()
+	if !found {
+		return // Version 2 of cgroups needs none.
+	}
+	frozen := freezer.At(r.mover.Path).Dir()
+	Sweep()
+	_, err := os.Stat(frozen)
+	r.must(err)
+
+	r.must(r.process.Process.Kill())
+	_ = r.process.Wait() // It was killed.
+	cgroup.Set{r.mover}.Remove()
+	r.killAndAwaitSweep()
+	if _, err := os.Stat(frozen); err == nil {
+		t.Error("it is left")
 	}
 }
