@@ -23,6 +23,7 @@ mention were all models.
 | [whole-rack-at-0-8](whole-rack-at-0-8.md) | The same after the fixes of 0.8, before and after its work on speed |
 | [cost-of-the-fixes-of-0-8](cost-of-the-fixes-of-0-8.md) | What they cost a drain, together |
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
+| [bypass](bypass.md) | A connection between the movers: its design, what it gains, and what it does to a full host |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
 | [cost-of-a-move](cost-of-a-move.md) | A small move's idle steps, when a drain checks its tasks, and what is left of the cost |

@@ -89,7 +89,7 @@ That redis's rounds stop shrinking at about 8 MiB and 30 ms, so its target of 25
 
 | Idea | Why not |
 |---|---|
-| A connection between the movers, with no agent or pipe | It would save about 2 of the 7.4 CPU-seconds, four of the six threads, and take the cipher from the agent's top priority. It is the next step. The agent's caps, holds, progress and fall back to datagrams must then go along. |
+| A connection between the movers, with no agent or pipe | It would save about 2 of the 7.4 CPU-seconds, four of the six threads, and take the cipher from the agent's top priority. It has since been built: see [bypass](bypass.md). |
 | `UFFDIO_COPY` for a standby's new pages | The profile suggests 0.3 CPU-seconds a GiB. |
 | Keeping a table of mounts from round to round | Nothing tells of a rename above a mount. |
 | Syncing beside the standby's last steps | The sync opens and closes files, which a restored watch would hear. |

@@ -22,7 +22,7 @@ import (
 type Agent interface {
 	// Connect waits for the move's connection, which may never come. It is called once. The caller closes the socket.
 	Connect(ctx context.Context) (socket *os.File, key []byte, err error)
-	// Count says how many bytes the source has sent by the socket, and how many of those have arrived.
+	// Count says how many bytes the source has sent by the socket, and how many of those have arrived. A call may overtake another.
 	Count(sent, arrived uint64)
 	// Allow passes on all that is in the pipe. It then waits until the source may send more than it has last counted, and returns
 	// how many bytes it may have sent in all. Calls may not overlap.

@@ -22,6 +22,7 @@ import (
 // A fakeAgent gives its mover one end of a socket pair, and allows it a little at a time.
 type fakeAgent struct {
 	socket        *os.File
+	counting      sync.Mutex
 	sent, arrived atomic.Uint64
 	// allowances has a value for each that may be given, or is closed.
 	allowances chan struct{}
@@ -34,8 +35,10 @@ func (a *fakeAgent) Connect(context.Context) (*os.File, []byte, error) {
 }
 
 func (a *fakeAgent) Count(sent, arrived uint64) {
-	a.sent.Store(sent)
-	a.arrived.Store(arrived)
+	a.counting.Lock() // One count may overtake another.
+	defer a.counting.Unlock()
+	a.sent.Store(max(sent, a.sent.Load()))
+	a.arrived.Store(max(arrived, a.arrived.Load()))
 }
 
 func (a *fakeAgent) Allow(ctx context.Context) (uint64, error) {
