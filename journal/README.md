@@ -25,6 +25,7 @@ mention were all models.
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [bypass](bypass.md) | A connection between the movers: its design, what it gains, and what it does to a full host |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
+| [freeze-on-a-busy-host](freeze-on-a-busy-host.md) | Where a standby's freeze waits in a drain: cores, links and repeated work |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
 | [cost-of-a-move](cost-of-a-move.md) | A small move's idle steps, when a drain checks its tasks, and what is left of the cost |
 | [standby](standby.md) | A second engine, which builds the task on its target while it runs: design, figures and what is left |
