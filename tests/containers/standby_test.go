@@ -131,9 +131,11 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 			if c.ahead != nil {
 				c.ahead(s.a)
 			}
-			started, release := s.b.holdAt("target: created")
+			// The source is held, since a small task can have its turn before its target is ready. A change of its cgroups in the
+			// 100 ms after that is not seen.
+			copied, release := s.a.holdAt("round of")
 			result := s.beginMove(id, s.b)
-			started()
+			copied()
 			if c.late != nil {
 				c.late(s.a)
 			}
