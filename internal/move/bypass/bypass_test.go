@@ -193,7 +193,7 @@ func (g *rig) flush() (given bool) {
 func (g *rig) hasHeardOfPipesEnd() bool {
 	g.w.mu.Lock()
 	defer g.w.mu.Unlock()
-	return g.w.socket == unusable && g.w.heard.taken == uint64(g.written)
+	return g.w.socket != inUse && g.w.heard.taken == uint64(g.written)
 }
 
 func (g *rig) finish() {
