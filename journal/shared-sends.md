@@ -12,8 +12,9 @@ A profile of such a caller had 37% in sends, 14% in its device, and under 15% in
 
 - **A shared channel to each host** (`path/sharing.go`). It is the socket and source port of the first task that was called there, so a server still answers a lone client by that client's own socket.
   A receiver takes any task's packet from any socket, so the format is unchanged.
-- **A pair that sends 64 packets in 16 ms is busy** for 10 s, and has its own channel, cores and queues. If that is the shared one, the quiet pairs move away.
-- **A pair joins a channel only after a pause of 16 ms,** so its packets stay in order. To become busy can reorder them once. [Pooling without that rule](outlet.md#pooling-by-host-was-not-taken) was rejected earlier.
+- **A pair that sends 64 packets in 16 ms is busy** for 10 s. The quiet pairs move away from its channel, and at its next pause it returns to its own.
+- **A pair changes its channel only after a pause of 16 ms,** so its segments stay in order unless its peer's host is that far behind. A new pair starts on its own channel, and one that sends anything but TCP stays there.
+  [Pooling without that rule](outlet.md#pooling-by-host-was-not-taken) was rejected earlier.
 - **A search tries the task's own socket, and the way that it finds becomes the shared channel.** So quiet pairs leave a socket that another task has filled. If the others did not follow, each spurious retry would take one more pair out of it for good.
 - **Riders** (`path/riders.go`). On a lane whose packets change peer 1,000 times a second, an acknowledgement of one segment waits up to 4 ms, as a receipt does.
   Both leave with the next packet for their host. An acknowledgement of a SYN or of two segments, or one with SACK, never waits. One that data on its connection overtakes is left out.
@@ -30,6 +31,13 @@ A third of the CPU was stolen, in pauses of up to 0.3 s, so delays showed nothin
 | The caller's agent, µs | 371; 286 | 255; 253 |
 | The servers' agents, µs | 594; 518 | 440; 403 |
 | Requests a second on half a core, with 55 waiting | 4,581; 4,245 | 4,305; 5,103 |
+
+The table is of the first version, in which a new pair joined at once.
+
+## What went wrong
+
+At first a pair left the shared channel as soon as it became busy, and UDP shared too. An independent test saw 16 of 40 bursts of datagrams reordered at their 64th (`burst-after-a-pause-is-reordered`), against none before.
+`TestABurstKeepsToOneChannel` and `TestDatagramsNeverTakeASharedChannel` now hold that. The price is that a pair which turns busy without a pause stays on another task's socket.
 
 ## What it costs
 

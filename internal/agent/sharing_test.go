@@ -48,6 +48,9 @@ func newFanOut(t *testing.T) *fanOut {
 		f.servers = append(f.servers, id)
 	}
 	f.callAll()
+	f.run(time.Second) // a pair joins the shared channel after its first pause
+	f.sent = nil
+	f.callAll()
 	f.run(10 * time.Millisecond)
 	return f
 }
@@ -109,6 +112,12 @@ func TestABusyPairHasItsChannelToItself(t *testing.T) {
 		if own.Steer.Bucket() != wire.Partner(wire.Bucket(busy)) {
 			t.Errorf("the busy server %d is sent its packets by bucket %d", i, own.Steer.Bucket())
 		}
+		f.run(time.Second) // the busy pair may have come to its own channel just as the others did
+		for range 100 {
+			f.call(busy, plainSegment(1, "bulk"))
+		}
+		f.sent = nil
+		f.callAll()
 		f.sent = slices.Delete(f.sent, i, i+1)
 		if others := f.channels(); len(others) != 1 || others[0] == own {
 			t.Errorf("the busy server %d has the channel %v, and the others %v", i, own, others)
@@ -131,6 +140,31 @@ func TestAPairChangesToASharedChannelOnlyAfterAPause(t *testing.T) {
 	f.sent = slices.DeleteFunc(f.sent, func(p sentPacket) bool { return p.to != f.servers[1] })
 	if channels := f.channels(); len(channels) != 1 {
 		t.Errorf("its packets took %v", channels)
+	}
+}
+
+func TestABurstKeepsToOneChannel(t *testing.T) {
+	f := newFanOut(t)
+	f.run(time.Second)
+	f.sent = nil
+	for range 200 {
+		f.call(f.servers[1], plainSegment(1, "burst"))
+	}
+	if channels := f.channels(); len(channels) != 1 {
+		t.Errorf("it took %v", channels)
+	}
+}
+
+func TestDatagramsNeverTakeASharedChannel(t *testing.T) {
+	const udp = 17
+	f := newFanOut(t)
+	for _, server := range f.servers {
+		f.run(20 * time.Millisecond)
+		f.sent = nil
+		f.call(server, string([]byte{4: udp, 5: 64})+"datagram")
+		if bucket := f.sent[0].channel.Steer.Bucket(); bucket != wire.Partner(wire.Bucket(server)) {
+			t.Errorf("one for %v took bucket %d", server, bucket)
+		}
 	}
 }
 

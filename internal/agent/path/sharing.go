@@ -1,6 +1,7 @@
 package path
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"perch.example/perch/addr"
@@ -9,13 +10,13 @@ import (
 
 // A send costs several times as much as the rest of a packet's way through a host, and only the packets of one channel can
 // share one. IP packets are steered by their task, so a task that calls a thousand others would share almost none. So
-// the pairs that send little take one channel to each host. A busy pair fills its own sends, and keeps its own channel, so that
-// it can have its own cores and queues. Channels may overtake each other, so a pair joins one only after a pause.
+// the pairs that send a little TCP take one channel to each host. A busy pair fills its own sends, and keeps its own channel, so that
+// it can have its own cores and queues. Channels may overtake each other, so a pair changes only after a pause.
 // See journal/shared-sends.md.
 
 const (
-	// A pair is busy once it has sent busyPackets within shareWindow, and for busyLasts after that. To become busy can reorder its packets once.
-	busyPackets, busyLasts = 64, 5 * promise
+	// A pair is busy once it has sent busyPackets within shareWindow. It then joins no shared channel for apartFor.
+	busyPackets, apartFor = 64, 5 * promise
 	// shareWindow is also the pause after which a pair's packets have most likely all been read.
 	shareWindow = 2 * minWait
 )
@@ -39,31 +40,39 @@ func (c *sharedChannel) set(via wire.Via, port uint8) { c.Store(uint32(via)<<8 |
 
 // sharing is how a peer's IP packets use channels.
 type sharing struct {
-	via       wire.Via // zero while they take the peer's own channel
-	packets   uint16   // since counted
-	counted   tick
-	last      tick // when the latest left
-	busyUntil tick
+	via        wire.Via // zero while they take the peer's own channel
+	packets    uint16   // since counted
+	counted    tick
+	last       tick // when the latest left
+	apartUntil tick // it is busy, or has sent something other than TCP
 }
 
 // chooseChannel comes before each new IP packet for a peer, but for those that follow in a train.
-func (p *peer) chooseChannel(host addr.Locator, clock tick) {
+func (p *peer) chooseChannel(host addr.Locator, clock tick, payload []byte) {
 	s := &p.sharing
 	if clock >= s.counted+ticks(shareWindow) {
 		s.counted, s.packets = clock, 0
 	}
-	paused := clock >= s.last+ticks(shareWindow) || host != p.host
+	// A new pair has not paused, so a transfer that begins at once has its own channel.
+	paused := s.last != 0 && (clock >= s.last+ticks(shareWindow) || host != p.host)
 	s.last = clock
 	s.count()
+	if !wire.IsReliable(payload) { // a pause is no proof that the last channel is empty, and only TCP restores the order
+		s.via, s.apartUntil = 0, clock+ticks(apartFor)
+		return
+	}
 	shared := p.slot.lane.path.shared.to(host)
 	via, port := shared.get()
-	switch own := wire.ViaTask(p.id); {
+	own := wire.ViaTask(p.id)
+	switch {
 	case s.packets >= busyPackets:
-		s.via, s.busyUntil = 0, clock+ticks(busyLasts)
-		if via == own { // the quiet pairs must not wait in its queues
-			shared.set(own.Next(), port)
+		s.apartUntil = clock + ticks(apartFor)
+		if via == cmp.Or(s.via, own) { // the quiet pairs must not wait in its queues
+			shared.set(via.Next(), port)
 		}
-	case !paused || clock < s.busyUntil || host == 0 || p.mode != direct:
+	case !paused || host == 0 || p.mode != direct:
+	case clock < s.apartUntil:
+		s.via = 0
 	case via == 0:
 		s.via = own
 		shared.set(own, p.port)
