@@ -123,10 +123,12 @@ The rule was right, but one caller, one kind of task or one order of events did 
 
 - [ADD took the address of a task that is no namespace](bugs/add-takes-a-go-tasks-address.md)
 - [After an upgrade or a restore, another machine could take a live host's name](bugs/another-machine-takes-a-live-name.md)
+- [A container with the least weight never stopped on a busy host](bugs/best-effort-container-on-a-busy-host-never-stops.md)
 - [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
 - [A cancelled drain gave tasks to a host that was switched off](bugs/cancelled-drain-gives-tasks-to-a-dead-host.md)
 - [A cancelled restore kept its copy](bugs/cancelled-restore-keeps-its-copy.md)
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
+- [A source's clean-up was refused by its own gate](bugs/clean-up-kills-a-container-that-has-left.md)
 - [`Conn.Close` lost the reply to an unread upload](bugs/close-drops-the-reply.md)
 - [`podman cp` wrote to a host's directory that had already been copied](bugs/cold-move-loses-a-podman-cp-into-a-mounted-directory.md)
 - [A cold move lost a program whose module the target lacked](bugs/cold-move-loses-a-program-whose-module-the-target-lacks.md)
@@ -365,11 +367,13 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move delays a running task's close](bugs/round-delays-a-close.md)
 - [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
 - [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
+- [A standby that read its files ahead kept a stale page, or lost its move](bugs/standby-reads-its-files-ahead.md)
 - [A stop cuts a blocking transfer short](bugs/stop-cuts-a-transfer-short.md)
 - [A move's own stop left a watch with an unread event](bugs/stop-makes-an-unread-event.md)
 - [An agent's stop restarted a pod whose liveness probe may fail only once](bugs/stopped-agent-fails-a-probe-that-may-fail-only-once.md)
 - [A move or an agent's restart reset new connections to a busy server](bugs/strays-answer-resets-a-cookies-connection.md)
 - [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)
+- [A throttle's backlog failed a pod's liveness probe](bugs/throttles-backlog-fails-a-pods-liveness-probe.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)
 
 ## The platform behaved otherwise than assumed
@@ -482,6 +486,7 @@ A decision rested on something that changed before the decision was acted on.
 - [Two quick link bounces lost a task's default routes](bugs/second-bounce-loses-the-ipv6-routes.md)
 - [A second move took a container that a cold move had yet to restart](bugs/second-cold-move-leaves-a-containers-files-in-run.md)
 - [A slow client of containerd destroyed a restarted container's files](bugs/slow-client-destroys-a-restarted-containers-files.md)
+- [A container's own stand-in passed for a rival](bugs/stand-in-passes-for-a-rival.md)
 - [A standby's freeze trusted what was read before the copy](bugs/standbys-freeze-trusts-what-was-read-before-the-copy.md)
 - [Stopping `perch run` during a CRIU move did not stop the program](bugs/stop-during-a-criu-move.md)
 - [A host that stopped cleanly was still given tasks](bugs/stopped-host-tells-nobody.md)
@@ -681,6 +686,7 @@ An older process, format or rule was still in use during or after an upgrade.
 - [A move from 0.5 deleted a task's address labels](bugs/move-from-0-5-empties-address-labels.md)
 - [A move to a host of 0.5 dropped a lock](bugs/move-to-a-host-of-0-5-drops-a-lock.md)
 - [A store of the last release ignored a new client's guards](bugs/old-store-ignores-a-new-guard.md)
+- [A sweep by 0.7 left a mover's frozen cgroup for good](bugs/older-sweep-leaves-a-frozen-cgroup.md)
 - [A cluster's own backup was said to come from another init](bugs/own-backup-is-called-another-inits.md)
 - [A program that 0.5 started lost a lock in its first move](bugs/program-of-0-5-loses-its-lock-after-the-finish.md)
 - [A program that 0.4 started moved without its files](bugs/programs-of-0-4-move-without-their-files.md)
@@ -746,6 +752,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A server refused everyone for an hour](bugs/server-refuses-for-an-hour.md)
 - [A dead zone slowed every move](bugs/silent-hosts-slow-moves.md)
 - [A slow client took a task far past its budget](bugs/slow-client-fills-a-server.md)
+- [A hot server's thaw overflowed its device, and some connections slept for seconds](bugs/thaw-overflows-the-device.md)
 - [A copy of a tmpfs outgrew the container's memory limit](bugs/tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit.md)
 - [Packets for waking tasks escaped the host's limit](bugs/waking-tasks-hold-without-limit.md)
 - [A thousand watchers deposed the leader](bugs/watchers-depose-the-leader.md)
@@ -769,6 +776,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A jammed host kept a dead gateway](bugs/jammed-host-keeps-a-dead-gateway.md)
 - [One task's timer stopped every other timer of its host](bugs/late-timer-starves-its-host.md)
 - [A waking host asked only the dead router, and sent into the wrong network](bugs/one-dead-router-hides-a-new-gateway.md)
+- [One large round throttled a quiet task until its freeze](bugs/one-large-round-throttles-a-quiet-task.md)
 - [An opening was accepted twice after a long freeze](bugs/opening-accepted-twice.md)
 - [An outside client's read waited 11 s](bugs/outside-read-waited-eleven-seconds.md)
 - [An outside client took an outage for its round trip](bugs/outsider-measures-an-outage-as-its-round-trip.md)
@@ -878,9 +886,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [A source's clean-up was refused by its own gate](bugs/clean-up-kills-a-container-that-has-left.md)

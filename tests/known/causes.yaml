@@ -28,6 +28,7 @@ bandwidth-with-a-decimal-comma-is-ten-times-more: interface
 batch-kills-every-replica: limit
 batches-outgrow-their-limits: limit
 benchmark-skips-containers-with-unanswered-writes: test
+best-effort-container-on-a-busy-host-never-stops: missed-case
 blocked-checkpoint-freezes-for-ever: timer
 both-ends-close-and-never-end: race
 burst-after-quiet-is-dropped: limit
@@ -61,6 +62,7 @@ ci-needs-amx: test
 claim-named-like-a-configmap-is-never-proved-shared: guess
 claims-of-arriving-volumes: several
 claims-refused-harmless-moves: several
+clean-up-kills-a-container-that-has-left: missed-case
 client-deletes-a-container-in-a-cold-move: platform
 client-deletes-a-snapshot-past-the-wrappers-hold: race
 client-gives-the-wrong-cause: interface
@@ -449,10 +451,12 @@ old-leader-backs-an-old-name: partial-view
 old-order-gives-up-a-host-named-later: lost-history
 old-store-cannot-be-restored: missed-case
 old-store-ignores-a-new-guard: releases
+older-sweep-leaves-a-frozen-cgroup: releases
 one-dead-and-one-rebooted: partial-view
 one-dead-router-hides-a-new-gateway: timer
 one-deaf-router-picks-the-wrong-gateway: partial-view
 one-key-seals-the-fleet: missed-case
+one-large-round-throttles-a-quiet-task: timer
 one-name-stops-all-reads: partial-view
 one-process-upsets-the-rounds: race
 one-reverted-replica-loses-commits: lost-history
@@ -691,9 +695,11 @@ stale-host-revives-an-ended-peering: lost-history
 stale-list-of-libraries-is-never-mended: releases
 stalled-readers-slow-a-server: timer
 stand-in-is-the-oom-killers-choice: side-effect
+stand-in-passes-for-a-rival: race
 standby-flips-a-bit-in-a-former-stack: side-effect
 standby-keeps-dropped-pages-of-a-file: platform
 standby-mishandles-a-deleted-file: not-carried
+standby-reads-its-files-ahead: side-effect
 standby-swells-unmeasured: missed-case
 standbys-freeze-trusts-what-was-read-before-the-copy: race
 start-fails-silently: interface
@@ -736,8 +742,10 @@ tenants-twin-is-never-ready: missed-case
 test-raced-a-loss-probe: test
 testing-precopy: several
 testing-tenants: several
+thaw-overflows-the-device: limit
 thread-cannot-link-an-unnamed-file-by-its-descriptor: not-carried
 throttle-fails-a-pods-liveness-probe: side-effect
+throttles-backlog-fails-a-pods-liveness-probe: side-effect
 tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit: limit
 tmpfs-filled-in-mid-move-escapes-the-limit: platform
 trace-refuses-an-outside-ipv4-address: interface

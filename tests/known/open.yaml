@@ -357,8 +357,8 @@ bugs:
   - name: overloaded-container-with-a-cpu-limit-never-stops
     kind: crash or hang
     text: >-
-      A container that gets little CPU, by its limit or its weight, is too slow to stop, and its moves abort. Give it more for the drain.
-    scripts: [overloaded-container-with-a-cpu-limit-never-stops, best-effort-container-on-a-busy-host-never-stops]
+      A container whose CPU limit leaves it little time is too slow to stop, and its moves abort. Raise that limit for the drain.
+    scripts: [overloaded-container-with-a-cpu-limit-never-stops]
   - name: short-stalls-restart-a-copy-for-ever
     kind: crash or hang
     text: >-
@@ -663,11 +663,6 @@ bugs:
       A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, forked workers in swap, or a file on NFS that is deleted or closed to root. Move those cold.
     scripts: [old-signal-frame-keeps-a-waiting-task-from-moving]
     stock: [forked-workers-in-swap-are-refused-a-live-move, squashed-root-keeps-a-file-on-nfs-from-moving, dry-run-misses-a-deleted-file-on-nfs]
-  - name: one-large-round-throttles-a-quiet-task
-    kind: other promise
-    text: >-
-      One large round of a copy throttles a task until its freeze, even if it then writes nothing.
-    scripts: [one-large-round-throttles-a-quiet-task]
   - name: default-stall-refuses-a-family
     kind: other promise
     text: >-
