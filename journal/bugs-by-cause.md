@@ -475,6 +475,7 @@ A decision rested on something that changed before the decision was acted on.
 - [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
 - [A move by CRIU lost a timer that came due in the dump](bugs/move-loses-a-timer-that-is-due.md)
 - [A move missed a process that opened a task's file just before the freeze](bugs/move-misses-a-late-writer.md)
+- [A name that went during the search for it aborted a move](bugs/name-that-goes-in-the-search-aborts-a-move.md)
 - [One process's end, exec or slowness upset a whole tree's rounds](bugs/one-process-upsets-the-rounds.md)
 - [Others could change a task's files while they arrived](bugs/others-changed-arriving-files.md)
 - [Packets arrived twice with no fault](bugs/packets-arrive-twice.md)

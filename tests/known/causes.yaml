@@ -428,6 +428,7 @@ moves-dropped-what-files-depend-on: not-carried
 moves-joined-and-parted-tasks: guess
 moves-synced-too-little: several
 moving-task-is-not-counted: missed-case
+name-that-goes-in-the-search-aborts-a-move: race
 named-semaphore-stops-a-move: platform
 names-stood-for-files: guess
 namesake-runs-no-program: lost-history

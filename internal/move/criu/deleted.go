@@ -78,9 +78,18 @@ func (o otherNames) consider(tree Tree, pid int, link, name string, mounts func(
 		return nil // it has been closed, or the dump meets that failure
 	}
 	defer func() { _ = held.Close() }()
+	if o.judge(tree, pid, link, name, held, mounts) == nil {
+		return nil
+	}
+	// A running task may have removed or changed the other name while that was sought.
+	return o.judge(tree, pid, link, name, held, mounts)
+}
+
+// judge counts the names that a held file has now, and seeks one if it has any.
+func (o otherNames) judge(tree Tree, pid int, link, name string, held *os.File, mounts func() []*mountinfo.Info) error {
 	var file unix.Statx_t
 	if err := unix.Statx(int(held.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file); err != nil {
-		return nil // likewise
+		return nil // the dump meets that failure
 	}
 	small := file.Blocks*512 <= ghostLimit
 	if file.Nlink == 0 && small {
@@ -95,6 +104,7 @@ func (o otherNames) consider(tree Tree, pid int, link, name string, mounts func(
 	}
 	path, mount, nameless := strings.TrimSuffix(name, deletedMark), mounts()[at], file.Nlink == 0
 	if !nameless && mount.FSType == "overlay" {
+		var err error
 		if nameless, err = isNameless(held); err != nil {
 			return err
 		}

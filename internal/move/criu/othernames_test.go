@@ -24,3 +24,15 @@ func TestAFileIsCarriedByAnotherNameOnlyIfThatMovesToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWhoseLastNameGoesDuringTheSearchIsNoObstacle(t *testing.T) {
+	tree := python(t, "f = open('f', 'w'); os.link('f', 'g'); os.remove('f')")
+	home := must(os.Readlink(procPath(tree.Root, "cwd")))
+	tree.own = func() (func(string) bool, error) { // This comes between the count of the names and the search.
+		return func(path string) bool { return strings.HasPrefix(path, home) }, os.Remove(home + "/g")
+	}
+	tree.Container = true
+	if err := checkDeletedFiles(tree); err != nil {
+		t.Error(err)
+	}
+}
