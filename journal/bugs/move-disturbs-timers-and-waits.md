@@ -20,7 +20,7 @@ The timers are now made before the signals are queued. Where the source's queue 
 | It is a relative one of `CLOCK_REALTIME` | The earlier end lies in the past, so the timer would become absolute, as below. |
 | Another timer that is set has its number, or such a signal waits | The standby could take the wrong one. |
 | It counts processor time | The copy's clock starts from zero, so it has no earlier ticks. |
-| CRIU carries the task | Not built. |
+| CRIU carries the task, and the timer signals a later thread | [The port to CRIU](criu-delays-timers.md) has only the first thread make calls. |
 
 A refusal was [tried before](../standby-kinds.md#timers-that-send-signals). A quick timer on a busy host often has overruns, and nothing shows whether its program will ask.
 
@@ -38,7 +38,7 @@ An independent test counted 71 ticks of 7 ms in 582 ms, across a move by CRIU. C
 
 The source now takes a reading before the dump, reads each timer's end from the kernel, and writes the difference into the image (`alarms_dated.go`). A late timer of the monotonic or boot clock is then set by the task's own clock, with no second reading, so it is exact. To move only the reading would have made timers early. `ITIMER_REAL` is dated too, since a POSIX timer that overtook it would swallow its `SIGALRM`.
 
-A timer that is not yet due as the restore begins is still late by the restore's length. A move with a host of 0.6 counts as before.
+A timer that was not yet due as the restore began stayed late by the restore's length, until [a later fix](criu-delays-timers.md).
 
 **Test.** The row `counted_ticks` of `TestStateIsCarried` has exact bounds on both sides, and failed 5 times of 5 before.
 
@@ -53,7 +53,9 @@ Linux drives a relative timer of that clock by the monotonic one, and an absolut
 | Refuse | Any such timer with a period shorter than the freeze is due in it, so those programs would never move. |
 | **Make it absolute** | Kept. The same test lost a tick in 2 runs of 100, probably between the mover's readings of the two clocks. The harm needs a step of the time of day, which NTP avoids. |
 
-CRIU has the opposite fault too: its `restore_posix_timers` sets every timer with a relative time. That was read, and not run.
+CRIU has the opposite fault too: its `restore_posix_timers` sets every timer with a relative time. That [has been fixed](criu-delays-timers.md).
+
+No further way is known for the due timer. `common_hrtimer_arm` adds the present to a relative time, which may not be negative, so such a timer cannot be given an end that has passed.
 
 **Test.** `TestADueRelativeTimerIgnoresTheTimeOfDay` is expected to fail.
 

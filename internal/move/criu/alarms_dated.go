@@ -2,6 +2,7 @@ package criu
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
@@ -22,8 +23,14 @@ func countsFreeze(clock uint32) bool {
 	return clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_MONOTONIC || clock == unix.CLOCK_BOOTTIME || clock == unix.CLOCK_TAI
 }
 
-// dateTimers does that for a process's image, after rearmMissed.
-func dateTimers(view *hiddenView, pid int, entry *core.CoreEntry, missed map[uint32]int, from clockReading) error {
+// timesOfDay has the ends of the timers that follow the time of day, by their ids. CRIU would make each relative.
+type timesOfDay map[uint32]time.Duration
+
+// timesOfDayName is that of a process's among the images. Release 0.7 sends none, and passes over it.
+func timesOfDayName(process int) string { return fmt.Sprintf("times-of-day-%d.json", process) }
+
+// dateTimers dates the timers in a process's image, after rearmMissed.
+func dateTimers(view *hiddenView, pid int, entry *core.CoreEntry, missed map[uint32]int, from clockReading, images Images) error {
 	leader := view.of(pid)
 	offsets, err := clockOffsets(pid)
 	if err := cmp.Or(view.err, err); err != nil {
@@ -59,7 +66,7 @@ func dateTimers(view *hiddenView, pid int, entry *core.CoreEntry, missed map[uin
 	if err != nil {
 		return err
 	}
-	lefts := map[uint32]time.Duration{}
+	lefts, days := map[uint32]time.Duration{}, timesOfDay{}
 	for _, timer := range found {
 		id := uint32(timer.ID)
 		isMissed := missed[id] > 0
@@ -70,11 +77,17 @@ func dateTimers(view *hiddenView, pid int, entry *core.CoreEntry, missed map[uin
 			timer.End += time.Duration(counts[id].Overruns+1) * timer.Interval
 		}
 		lefts[id] = until(timer.End, timer.Schedule.Clock)
+		if timer.Schedule.Clock == unix.CLOCK_REALTIME || timer.Schedule.Clock == unix.CLOCK_TAI {
+			days[id] = timer.End
+		}
 	}
 	for _, t := range entry.Tc.Timers.Posix {
 		if left, isDated := lefts[t.GetItId()]; isDated && (missed[t.GetItId()] > 0 || t.GetVsec()+t.GetVnsec() > 0) {
 			*t.Vsec, *t.Vnsec = uint64(left/time.Second), uint64(left%time.Second)
 		}
 	}
-	return nil
+	if len(days) == 0 {
+		return nil
+	}
+	return images.writeJSON(timesOfDayName(leader.OwnID), days)
 }

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/linux/trace"
 )
 
 func TestTheSourcesClockGoesByItsQuickestReading(t *testing.T) {
@@ -76,16 +77,23 @@ func TestAPeriodicTimerIsSetAgainADayLater(t *testing.T) {
 
 func TestAnAlarmCountsTheFreeze(t *testing.T) {
 	const alarm = "{isec: 0 iusec: 0 vsec: 10 vusec: 0}"
-	for passed, want := range map[time.Duration][2]uint64{1500 * time.Millisecond: {8, 500_000}, time.Minute: {0, 1}} {
+	notDue := [2]uint64{} // The process sets that one itself.
+	if !trace.Supported {
+		notDue = [2]uint64{8, 500_000}
+	}
+	for passed, want := range map[time.Duration][2]uint64{1500 * time.Millisecond: notDue, time.Minute: {0, 1}} {
 		var entry core.CoreEntry
 		must(0, prototext.Unmarshal([]byte(`mtype: X86_64 tc {task_state: 1 exit_code: 0 personality: 0 flags: 0 blk_sigset: 0 comm: "c"
 			timers {real `+alarm+` virt `+alarm+` prof `+alarm+`}}`), &entry))
 		images := newImages(t)
 		must(0, os.WriteFile(images.core(7), must(encodeImage(make([]byte, magicSize), &entry)), 0o600))
-		must(shortenAlarms(images, 7, clockReading{}, passed))
+		late := must(shortenAlarms(images, 7, clockReading{}, passed))
 		must(readImage(images.core(7), &entry))
 		if timers := entry.Tc.Timers; [2]uint64{*timers.Real.Vsec, *timers.Real.Vusec} != want || *timers.Prof.Vsec != 10 {
 			t.Errorf("after %v the timers are %v", passed, timers)
+		}
+		if isStopped := want == [2]uint64{}; isStopped != (late != nil) || isStopped && *late[0].real != (stoppedTimer{left: 10 * time.Second}) {
+			t.Errorf("after %v the process is to set %+v", passed, late)
 		}
 	}
 }
