@@ -159,8 +159,13 @@ func (*rigGuest) Opens(_ addr.ID, payload []byte) bool {
 }
 
 // throughAStall sends a segment to a gateway that stalls, and acknowledges the other's copy. It returns how often the segment left.
-func throughAStall(t *testing.T, stall time.Duration, text string) int {
+// The earlier segments come before the stall.
+func throughAStall(t *testing.T, stall time.Duration, text string, earlier ...string) int {
 	r, heard := withGateways(t)
+	for _, segment := range earlier {
+		r.sayOutside(segment)
+		r.run(20 * time.Millisecond)
+	}
 	stalled, _ := heard("first")
 	live := mover
 	if stalled == mover.Locator {
@@ -191,7 +196,16 @@ func TestAGatewayThatHasStalledOpensNoConnectionAgain(t *testing.T) {
 	}
 }
 
-// The gateway does not know it for a first segment, as when its SYN took the other.
+// The gateway has not seen the SYN, which took the other.
+func TestAGatewayThatHasStalledIgnoresWhatTheOriginMarksAsAnOpening(t *testing.T) {
+	for _, stall := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		if times := throughAStall(t, stall, "request", tcpSegment(7, flagSYN, 999, 0, "")); times != 1 {
+			t.Errorf("with a stall of %v it left %d times", stall, times)
+		}
+	}
+}
+
+// Nobody knows it for a first segment: its SYN took the other gateway, and the task has since moved.
 func TestAGatewayThatHasStalledSendsNoAcknowledgedSegment(t *testing.T) {
 	var symptom error
 	if times := throughAStall(t, 2*time.Second, "request"); times != 1 {

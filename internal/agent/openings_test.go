@@ -39,6 +39,39 @@ func TestAGatewayLetsNothingOvertakeAnOpeningThatItIgnores(t *testing.T) {
 	t.Error("the body never left")
 }
 
+// The first segment waits at one gateway, and the host has turned to the other by the time that the task sends the second.
+func TestNoSegmentOvertakesAnOpeningByAnotherGateway(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		r, heard := withGateways(t)
+		stalled, _ := heard("first")
+		live := mover
+		if stalled == mover.Locator {
+			live = third
+		}
+		r.sayOutside(tcpSegment(7, flagSYN, 999, 0, ""))
+		r.run(20 * time.Millisecond)
+		if answered {
+			r.answerFromOutside(live, tcpSegment(7, flagACK, 1, 1000, "greeting"))
+			r.run(20 * time.Millisecond)
+		}
+		r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == stalled })
+		for port := range uint16(20) { // more than a failover takes along
+			r.sayOutside(tcpSegment(100+port, flagACK, 1, 1, "other"))
+		}
+		r.sayOutside(tcpSegment(7, flagACK, 1000, 1, "opening"))
+		r.run(70 * time.Millisecond)
+		r.sayOutside(tcpSegment(7, flagACK, 1007, 1, "body"))
+		r.run(time.Millisecond)
+		if at, _ := heard("body"); at != live.Locator {
+			t.Fatalf("the body left at %v", at)
+		}
+		// A server that has answered has a socket, and needs no copy.
+		if r.overtook(live) != answered {
+			t.Errorf("answered %v: the body came first: %v", answered, r.overtook(live))
+		}
+	}
+}
+
 func (r *rig) overtook(at addr.Mapping) bool {
 	before, _, came := strings.Cut(string(r.hosts[at.Locator].guests[at.ID].state), "body")
 	return came && !strings.Contains(before, "opening")

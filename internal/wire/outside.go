@@ -12,7 +12,7 @@ import (
 //	as in any IP payload 4 B | OutsideMark u8 | hop limit u8 | next header u8 | way u8 | outside address 16 B
 //
 // Agents write all of it, and only a gateway's writes Inward. So no task can pose as an outsider. From cluster version 0.8,
-// the top bit of the way marks a late opening.
+// the top bit of the way marks a segment that opens a connection.
 const (
 	// OutsideMark is a protocol number that IANA reserves.
 	OutsideMark = 255
@@ -20,7 +20,7 @@ const (
 	OutsideHeader = 24
 
 	markAt, protocolAt, wayAt, outsiderAt = 4, 6, 7, 8
-	lateOpeningBit                        = 0x80
+	openingBit                            = 0x80
 )
 
 // ToOutside stands for a gateway's identifier, where the path is to choose one.
@@ -48,16 +48,24 @@ func WayOf(payload []byte) Way {
 	if len(payload) < OutsideHeader || payload[markAt] != OutsideMark || !IsIP(payload) {
 		return Between
 	}
-	return Way(payload[wayAt] &^ lateOpeningBit)
+	return Way(payload[wayAt] &^ openingBit)
 }
 
 // MarkLateOpening marks an Inward payload as a connection's first segment, sent so late that the connection may have finished
 // through another gateway. The task's agent delivers such a segment only if the connection still awaits it.
-func MarkLateOpening(payload []byte) { payload[wayAt] |= lateOpeningBit }
+func MarkLateOpening(payload []byte) { payload[wayAt] |= openingBit }
 
 // IsLateOpening reports whether a payload has that mark.
 func IsLateOpening(payload []byte) bool {
-	return WayOf(payload) == Inward && payload[wayAt]&lateOpeningBit != 0
+	return WayOf(payload) == Inward && payload[wayAt]&openingBit != 0
+}
+
+// MarkOpening marks an Outward payload as the first segment after its connection's SYN.
+func MarkOpening(payload []byte) { payload[wayAt] |= openingBit }
+
+// IsOpening reports whether a payload has that mark.
+func IsOpening(payload []byte) bool {
+	return WayOf(payload) == Outward && payload[wayAt]&openingBit != 0
 }
 
 // OutsideTCP reports whether a payload that is Outward or Inward is a TCP segment.

@@ -15,7 +15,7 @@ import (
 //
 // Outward, a gateway that stalls finds such segments in its socket. It ignores a first segment that has waited, and gives it no
 // receipt. Its origin sends it again if it has not been acknowledged. That copy passes however long it waits, or a gateway with
-// a long queue would open no connection.
+// a long queue would open no connection. The origin marks first segments, since their SYNs may have taken another gateway (unanswered.go).
 //
 // Inward, it keeps them through an outage. It cannot know whether the connection has gone another way meanwhile, so it marks
 // the late copy of a first segment, and the task's agent decides.
@@ -49,7 +49,7 @@ type opening struct {
 
 func (p *peer) opens(payload []byte) bool {
 	inbox, watches := p.slot.inbox.(OpeningWatcher)
-	return watches && inbox.Opens(p.id, payload)
+	return wire.IsOpening(payload) || watches && inbox.Opens(p.id, payload)
 }
 
 // ignoresOpening reports whether a packet is a first segment to ignore, or would overtake one.
@@ -123,10 +123,10 @@ func (p *peer) givesUpOpening(c *packet) bool {
 	return false
 }
 
-// leader returns the index of an outside client's first segment that the packet at i must not overtake, or else i.
+// leader returns the index of a first segment, to or from outside, that the packet at i must not overtake, or else i.
 func (r *registry) leader(i int) int {
 	c := r.packets[i]
-	if c.connection == nil || wire.WayOf(c.payload) != wire.Inward {
+	if c.connection == nil || wire.WayOf(c.payload) == wire.Between {
 		return i
 	}
 	first := i

@@ -145,6 +145,7 @@ func (l *Lane) handOver(now time.Time, p *peer, epoch uint32, number tick, paylo
 	t.countIn(p, payload)
 	t.watchIn(p)
 	t.noteAnswer(p.id, payload)
+	t.unanswered.noteAnswer(payload)
 	p.noteData(payload)
 	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {
 		t.inbox.Deliver(now, p.id, epoch, payload)
