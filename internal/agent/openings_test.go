@@ -131,6 +131,22 @@ func TestAGatewayMarksAnOpeningThatItResendsAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestAnOutsidersHandshakeIsMarkedIfItWasHeldUp(t *testing.T) {
+	for outage, want := range map[time.Duration]bool{100 * time.Millisecond: false, 350 * time.Millisecond: true, 3 * time.Second: false} {
+		r := trustingRig(t)
+		var marked []bool
+		r.hosts[hostA].guests[mover.ID].deliver = func(_ addr.ID, payload []byte) { marked = append(marked, wire.IsLateOpening(payload)) }
+		r.cutOff(hostC)
+		r.say(inwardHeader + tcpSegment(7, flagSYN, 1000, 0, ""))
+		r.run(outage)
+		r.cutOff(0)
+		r.run(2 * time.Second)
+		if len(marked) == 0 || marked[0] != want {
+			t.Errorf("after an outage of %v, the SYNs that came had the marks %v", outage, marked)
+		}
+	}
+}
+
 // The task's agent would take the connection to be opening, and deliver a late first segment.
 func TestAGatewayResendsNoSYNOnceItsClientHasTheAnswer(t *testing.T) {
 	r := trustingRig(t)

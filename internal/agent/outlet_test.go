@@ -161,3 +161,22 @@ func TestAPeersTurnTakesItsSegmentsAndReceiptsTogether(t *testing.T) {
 		t.Errorf("the turn ended with %q, and had receipts for %d, want %q and %d", last, receipts, want, numbers)
 	}
 }
+
+// A packet that brings news is handled for its lane by control, which then only asks for the lane's deadline.
+func TestALaneWakesForAPacketThatControlHasPutInItsIntake(t *testing.T) {
+	r := trustingRig(t)
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		m.Waited = time.Second
+		host := r.hosts[to]
+		host.Receive(r.now, from, m)
+		if due := host.Deadline(); due.IsZero() || due.After(r.now) {
+			t.Errorf("the host sleeps until %v", due)
+		}
+		return true
+	})
+	r.say(betweenTasks(tcpSegment(7, flagACK, 1000, 1, "request")))
+	r.hosts[hostA].Tick(r.now)
+	if r.heard(mover, "request") != 1 {
+		t.Error("the request was not delivered")
+	}
+}

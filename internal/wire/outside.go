@@ -51,9 +51,15 @@ func WayOf(payload []byte) Way {
 	return Way(payload[wayAt] &^ openingBit)
 }
 
-// MarkLateOpening marks an Inward payload as a connection's first segment, sent so late that the connection may have finished
-// through another gateway. The task's agent delivers such a segment only if the connection still awaits it.
-func MarkLateOpening(payload []byte) { payload[wayAt] |= openingBit }
+// SetLateOpening sets or clears a mark on an Inward payload. On a connection's first segment, it says that the connection may have
+// finished through another gateway, so the task's agent delivers the segment only if the connection still awaits it. On a SYN or
+// SYN-ACK, it says that the handshake has been held up.
+func SetLateOpening(payload []byte, late bool) {
+	payload[wayAt] &^= openingBit
+	if late {
+		payload[wayAt] |= openingBit
+	}
+}
 
 // IsLateOpening reports whether a payload has that mark.
 func IsLateOpening(payload []byte) bool {

@@ -32,5 +32,5 @@ At a gateway with a lasting queue, each new connection to the outside passes tha
 - A gateway knows a first segment only if the SYN passed it too, and it may forget a SYN once about ten thousand others have passed.
   The script still failed in 1 run of 20, with 301 requests twice, probably because the burst of SYNs had taken the other gateway.
   `TestAGatewayThatHasStalledSendsNoAcknowledgedSegment` is expected to fail. The next thing to try is to ignore any segment that has waited 200 ms, once for each
-  connection. That needs measuring at an overloaded gateway, whose load it adds to.
+  connection. That needs measuring at an overloaded gateway, whose load it adds to. [A later fix](no-gateway-sees-a-whole-opening.md) has the task's host mark first segments instead.
 - It forwards what it had read before it stalled, and a second copy however long that has waited.

@@ -24,6 +24,7 @@ A connection that returns to a gateway within a second of its stall may be diver
 - If both of two gateways pause, 45 to 66 of 200 connections are still reset (`hiccup-of-two-gateways-resets-new-connections`), against 0 to 30 on 0.7.
   If only the one in use pauses, over the connections that have cookies, 0.7 resets as many (61, against 66). Probably the second segment takes the other gateway while the first
   waits; that was not captured. The origin would have to keep them together. Ignoring stays, since without it a paused gateway repeated up to 351 of 500 requests.
+  [A later fix](no-gateway-sees-a-whole-opening.md) did that.
 - With two gateways, a first request still waits for the client's timer, since one gateway cannot tell whether the connection has finished through the other.
   A wait is better than a request that comes twice. `TestOneOfTwoGatewaysResendsAnOpeningAfterAnOutage` is expected to fail. A cure needs the receiver to remember its finished connections.
 - A gateway that is cut off from the routers does not learn of a second that starts meanwhile, and resends as if it were alone.

@@ -1,4 +1,4 @@
-# After a slow handshake, a segment that dies with a gateway waits five times as long (open)
+# After a slow handshake, a segment that dies with a gateway waited five times as long
 
 **Found by** the audit of sockets, in one of four runs of CI with 18% stolen. An outside client's first request took 3.57 s, and three outside servers' first replies were late in the same second.
 
@@ -20,9 +20,26 @@ So it fails only if a handshake takes over a third of a second with less starvat
 
 **Wrong guess.** That [a gateway had given up a first segment](first-request-outwaits-an-outage-at-two-gateways.md). That could not explain the servers' replies, and the surviving gateway, which had not seen the SYN, would have kept the client's repeats.
 
+**Fix.** The handshake is timed again (`tcpstate/slowhandshake.go`). Since Linux 5.6, a connecting socket that gets an acknowledgement of the wrong number sends a reset, and repeats its SYN two ticks later.
+A server's old socket in TIME_WAIT causes the same exchange, so NATs and firewalls have to pass it.
+
+- The path marks an outsider's SYN or SYN-ACK that has spent 0.3 to 0.9 s in the cluster, unless the lane has a lasting queue.
+- The agent drops such a SYN, and sends that acknowledgement. It does so once for a connection, and only if the SYN's options are in Linux's order, since other systems would wait for their timer.
+- It drops such a SYN-ACK, and sends the SYN again, so that the server repeats its answer and times that.
+- A gateway that has seen the client's reset leaves the answer's echo alone. It clears the echo of any other repeated SYN, and the client would then have no round trip and a timeout of 3 s.
+
+**Tests.** The script now waits 0.84 s, in 20 runs of 20, with [a second fix](intake-sleeps-on-a-packet-with-news.md). `TestAClientWhoseSYNIsLateIsMadeToSendAnother`, `TestAServerWhoseAnswerIsLateIsMadeToSendAnother`
+and `TestAnOutsidersHandshakeIsMarkedIfItWasHeldUp` check the parts.
+
+**Cost.** A connection that opens during a freeze or a pause of 0.3 to 0.9 s takes one more round trip. With a client of Linux before 5.6, or if the prompt is lost, it takes a second in all.
+
+**What is left.** The agent does not see a delay on the way out, or in a paused gateway's device. A handshake of over 0.9 s leaves an outside client with no round trip, and so with a timeout of 3 s.
+It also leaves alone the SYN-ACK of a connection that was opening when CRIU moved its task. A loss beyond a gateway just after any of those can still wait for over 2 s.
+
 | Reasoned through, and not built | Why |
 |---|---|
 | Hide the handshake's echo | A socket that has not repeated its SYN uses its own clock. |
 | Hold a late answer until the SYN is repeated | Every connection that opens during a freeze of 0.3 s would take a whole second. |
 | Delay the acknowledgement of the probe by R, so that Linux believes it | It leaves 4R, which is 2.4 s here, and every later loss on the connection would pay. |
 | Acknowledge the missing data selectively, so that Linux suspects reneging and resends | Linux discards a block that starts at the first unacknowledged byte. |
+| Deliver the late SYN after all, if no other has come in 200 ms | The client's reset may have ended the connection at a NAT. |

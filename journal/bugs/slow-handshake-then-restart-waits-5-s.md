@@ -1,4 +1,4 @@
-# After a slow handshake, a message that an agent's restart loses waits for seconds (open)
+# After a slow handshake, a message that an agent's restart loses waited for seconds
 
 **Found by** [the audit](../audit.md#a-handshake-that-measured-an-outage).
 
@@ -11,6 +11,13 @@
 | 0.9 s | for 2.1 s | 2.6 s |
 
 **Cause.** A socket that has not repeated its SYN times the handshake by its own clock, so no echo can shorten it. The next agent has no copy of the message, and can rouse only a socket that has timed out once.
+
+**Fix.** When a SYN-ACK comes 0.3 to 0.95 s after its SYN, the agent holds it, and [makes the socket repeat the SYN at once](gateways-death-after-a-slow-handshake.md). Neither that SYN nor the reset before it leaves the host.
+The socket then gets the SYN-ACK with an echo of 200 ms ago, and goes by that. An outside server may just be far away, so its answer is treated so only if it was held up inside the cluster.
+
+**Tests.** `TestASocketTimesASlowHandshakeAgain` failed before. In 9 runs of the script, the echo came as the agent returned.
+
+**Cost.** Such a `connect` takes two of the kernel's ticks more. A task that is being prepared for a move is left alone, since the freeze would meet the reset.
 
 | Reasoned through, and not built | Why |
 |---|---|

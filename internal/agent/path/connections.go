@@ -135,7 +135,7 @@ type Resender interface {
 // handBack reports whether the task's Resender has taken a packet over, or it is left to an outside client.
 func (p *peer) handBack(now time.Time, c *packet) bool {
 	if wire.WayOf(c.payload) == wire.Inward {
-		return c.connection != nil && p.givesUpOpening(c)
+		return c.connection != nil && p.givesUpOpening(now, c)
 	}
 	inbox, can := p.slot.inbox.(Resender)
 	return can && c.connection != nil && p.slot.state == running && inbox.TakeOver(now, p.id, c.payload, c.born)

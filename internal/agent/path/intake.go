@@ -62,6 +62,9 @@ func (l *Lane) enqueues(now time.Time, p *peer, m *wire.Data) bool {
 		return false
 	}
 	c := &intakePacket{p, m.Src.Epoch, m.Flags&wire.FlagAsk != 0, m.Registered, m.Number, now.Add(-m.Waited), bytes.Clone(m.Payload)}
+	if len(q.packets) == 0 {
+		q.due = now // no Tick of the lane's follows a packet that control has handled
+	}
 	q.packets, q.bytes = append(q.packets, c), q.bytes+c.cost()
 	p.undelivered = append(p.undelivered, c)
 	for q.bytes > maxIntake {

@@ -106,8 +106,13 @@ func (t *slot) noteProgress(to addr.ID, payload []byte) {
 }
 
 // givesUpOpening comes before an Inward packet goes under a new number. It reports whether the packet is a first segment that
-// must not go at all, and marks any other first segment as late.
-func (p *peer) givesUpOpening(c *packet) bool {
+// must not go at all, and marks any other first segment as late. It marks a late handshake too, whose age the new number hides.
+func (p *peer) givesUpOpening(now time.Time, c *packet) bool {
+	knowsMark := p.slot.lane.path.keeper.Version() >= version.V8 // of the task's agent
+	if wire.IsSYN(c.payload) {
+		wire.SetLateOpening(c.payload, knowsMark && isLateHandshake(now.Sub(c.born)))
+		return false
+	}
 	if !p.opens(c.payload) {
 		return false
 	}
@@ -115,11 +120,11 @@ func (p *peer) givesUpOpening(c *packet) bool {
 	if h, _ := wire.TCPHeaderOf(c.payload); conn.hasHeard && segment.Before(h.Ack, conn.heard) {
 		return true // the server has had a socket, so later segments are safe
 	}
-	if p.slot.lane.path.keeper.Version() < version.V8 { // the task's agent may not know the mark
+	if !knowsMark {
 		conn.end()
 		return true
 	}
-	wire.MarkLateOpening(c.payload)
+	wire.SetLateOpening(c.payload, true)
 	return false
 }
 

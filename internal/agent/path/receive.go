@@ -148,7 +148,7 @@ func (l *Lane) handOver(now time.Time, p *peer, epoch uint32, number tick, paylo
 	t.unanswered.noteAnswer(payload)
 	p.noteData(payload)
 	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {
-		t.inbox.Deliver(now, p.id, epoch, payload)
+		t.inbox.Deliver(now, p.id, epoch, p.markedIfLate(number, payload))
 	}
 }
 

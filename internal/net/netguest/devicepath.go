@@ -163,7 +163,9 @@ func (d *device) abandon() {
 func (d *device) send(now time.Time, packet []byte) { d.forward(now, packet, offload{}) }
 
 func (d *device) forward(now time.Time, packet []byte, o offload) {
-	d.tap.sent(packet)
+	if !d.tap.sent(packet) {
+		return
+	}
 	to, why := addressee(d.ID, packet)
 	if why == dropNone && to == addr.Resolver {
 		why = d.askResolver(now, packet, o)

@@ -75,6 +75,11 @@ func TestOnlyTheAnswerToARepeatedSYNLosesItsEcho(t *testing.T) {
 	if echo, _ := s.Echo(); clock != 5 || echo != 0 {
 		t.Errorf("its clock is %d and its echo %d", clock, echo)
 	}
+	first, _ := segment.Parse(syn)
+	h.note(first.Carrying(first.Seq(), segment.RST, nil).Packet)
+	if h.note(syn); h.withoutEcho(answer(accepts, 8)) != nil {
+		t.Error("the answer to a SYN that was prompted was changed")
+	}
 }
 
 func TestAGatewayKnowsTheSegmentsThatCouldOpenAConnectionAgain(t *testing.T) {

@@ -22,24 +22,30 @@ type handshakeSet struct {
 	added atomic.Uint64
 }
 
-const repeatedBit = 1
+const (
+	repeatedBit = 1 << iota
+	// promptedBit says that the task's agent has dropped the SYN and asked for another, so the answer will echo that one's clock.
+	promptedBit
+
+	stateBits = repeatedBit | promptedBit
+)
 
 var handshakeSeed = maphash.MakeSeed()
 
-// locate returns a SYN's set, and its mark without repeatedBit.
+// locate returns a SYN's set, and its mark without stateBits.
 func (h *handshakes) locate(client, server netip.AddrPort, seq uint32) (set *handshakeSet, mark uint64) {
 	hash := maphash.Comparable(handshakeSeed, struct {
 		client, server netip.AddrPort
 		seq            uint32
 	}{client, server, seq})
-	return &h[hash%uint64(len(h))], hash &^ repeatedBit
+	return &h[hash%uint64(len(h))], hash &^ stateBits
 }
 
 // find returns the place of a SYN's mark, or nil.
 func (h *handshakes) find(client, server netip.AddrPort, seq uint32) *atomic.Uint64 {
 	set, mark := h.locate(client, server, seq)
 	for i := range set.marks {
-		if set.marks[i].Load()&^repeatedBit == mark {
+		if set.marks[i].Load()&^stateBits == mark {
 			return &set.marks[i]
 		}
 	}
@@ -49,15 +55,22 @@ func (h *handshakes) find(client, server netip.AddrPort, seq uint32) *atomic.Uin
 // note is given each packet that passes, either way.
 func (h *handshakes) note(packet []byte) {
 	s, ok := segment.Parse(packet)
-	if !ok || !s.Has(segment.SYN) || s.Has(segment.ACK) {
+	if !ok || !s.Has(segment.SYN|segment.RST) || s.Has(segment.ACK) {
 		return
 	}
-	if known := h.find(s.From(), s.To(), s.Seq()); known != nil {
+	switch known := h.find(s.From(), s.To(), s.Seq()); {
+	case s.Has(segment.RST): // a client answers a prompt with a reset that is numbered as its SYN
+		if known != nil {
+			known.Or(promptedBit)
+		}
+	case known == nil:
+		set, mark := h.locate(s.From(), s.To(), s.Seq())
+		set.marks[set.added.Add(1)%uint64(len(set.marks))].Store(mark)
+	case known.Load()&promptedBit != 0:
+		known.And(^uint64(stateBits))
+	default:
 		known.Or(repeatedBit)
-		return
 	}
-	set, mark := h.locate(s.From(), s.To(), s.Seq())
-	set.marks[set.added.Add(1)%uint64(len(set.marks))].Store(mark)
 }
 
 // opens reports whether a packet is the first of its connection after the SYN, which a listener would take

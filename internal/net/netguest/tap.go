@@ -17,8 +17,8 @@ import (
 // to them, and is safe for concurrent use.
 type tap struct{ *tcpstate.Watch }
 
-// sent notes a packet that the task sends.
-func (t *tap) sent(packet []byte) { t.Sent(packet) }
+// sent notes a packet that the task sends, and reports whether it should go on.
+func (t *tap) sent(packet []byte) (send bool) { return t.Sent(packet) }
 
 // received notes a packet before the task's kernel gets it, and reports whether it should now. It may edit the
 // packet, but not its sum.

@@ -155,6 +155,9 @@ func (s Segment) Timestamp() (clock uint32, ok bool) {
 	return 0, false
 }
 
+// HasOptionsOfLinux reports whether a SYN has its timestamps where Linux puts them, after only the segment size and SACK.
+func (s Segment) HasOptionsOfLinux() bool { return s.timestampsAt() == s.at+tcpHeader+6 }
+
 // Echo returns the receiver's clock as the sender last saw it, if the segment has timestamps.
 func (s Segment) Echo() (clock uint32, ok bool) {
 	if at := s.timestampsAt(); at != 0 {

@@ -30,6 +30,9 @@ type unacked struct {
 	measuredBy uint32
 	lookedUp   bool // those two are known
 
+	prompted bool            // the socket has been asked to repeat its SYN
+	answer   segment.Segment // the SYN-ACK that waits for that
+
 	lastHeader
 }
 

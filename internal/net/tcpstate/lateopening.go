@@ -13,7 +13,7 @@ import (
 // maxVetted bounds the segments of one connection that wait for its lookup. The client resends the rest.
 const maxVetted = 64
 
-// ReceivedLateOpening is Received for a connection's first segment that a gateway has marked as late.
+// ReceivedLateOpening is Received for a connection's first segment, SYN or SYN-ACK that the path has marked as late.
 func (w *Watch) ReceivedLateOpening(packet []byte) (deliver bool) {
 	s, ok := segment.Parse(packet)
 	if !ok {
@@ -22,6 +22,9 @@ func (w *Watch) ReceivedLateOpening(packet []byte) (deliver bool) {
 	f := flowOf(s.To(), s.From())
 	w.mu.Lock()
 	defer w.unlock()
+	if s.Has(segment.SYN) {
+		return !w.replays(f, s) && w.receive(f, s)
+	}
 	if _, waits := w.vetting[f]; waits || w.kernel == nil {
 		return false
 	}

@@ -187,8 +187,9 @@ func (k *task) close(fd *int) {
 
 func (k *task) send(packets ...[]byte) {
 	for _, p := range packets {
-		k.watch.Sent(p)
-		k.wire = append(k.wire, slices.Clone(p))
+		if k.watch.Sent(p) {
+			k.wire = append(k.wire, slices.Clone(p))
+		}
 	}
 }
 

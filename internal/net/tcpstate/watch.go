@@ -62,6 +62,8 @@ type following struct {
 	vetting map[flow][]segment.Segment
 	// connecting has the handshakes that began on another machine, whose clock the answer may echo.
 	connecting map[flow]bool
+	// replayed has the outsiders that were made to repeat a handshake, and the clock of the segment that was dropped.
+	replayed map[flow]uint32
 
 	keeping   bool // a move is near
 	stretched bool // the device's queue is, for that move
@@ -133,7 +135,7 @@ func (w *Watch) receive(f flow, s segment.Segment) (deliver bool) {
 	if sleeping, ok := w.rousing[f]; ok && time.Now().Before(sleeping.deafUntil) {
 		return false
 	}
-	if !w.passOverdue(f, s) {
+	if !w.passOverdue(f, s) || w.postponesAnswer(f, s) {
 		return false
 	}
 	answer, stale := w.kept[f].freshen(s)
@@ -168,16 +170,25 @@ func (w *Watch) receive(f flow, s segment.Segment) (deliver bool) {
 	return true
 }
 
-// Sent notes a packet that leaves the task, and may edit it.
-func (w *Watch) Sent(packet []byte) {
+// Sent notes a packet that leaves the task, and may edit it. If it reports false, the packet was for the Watch, and must go no further.
+func (w *Watch) Sent(packet []byte) (send bool) {
 	s, ok := segment.Parse(packet)
 	doubtful := ok && (s.Has(segment.SYN) || !s.Bare() && (w.repeated(s) || s.Has(segment.URG))) // it may need sending again, or stop a move
 	if !ok || !doubtful && !w.busy.Load() {
-		return
+		return true
 	}
 	f := flowOf(s.From(), s.To())
 	w.mu.Lock()
 	defer w.unlock()
+	if w.answersPrompt(f, s) {
+		return false
+	}
+	w.noteSent(f, s, doubtful)
+	return true
+}
+
+// noteSent is Sent for a segment that goes on to its peer. A doubtful one is kept.
+func (w *Watch) noteSent(f flow, s segment.Segment, doubtful bool) {
 	w.hideFreeze(f, s)
 	w.reassemblies.sent(f, s)
 	if s.Bare() && !s.Has(segment.RST) {
