@@ -9,6 +9,7 @@ In the two moves that had stragglers while we watched its counter, it had droppe
 No agent had seen those replies, so none could resend them. The restored sockets had taken the thaw's backlog for their first round trip, and had timeouts of 1.5 to 3 s.
 
 **Fix.** The agent reads the device dry after every 256 of those packets. For the next second, whatever a turn leaves in the device goes to the outlet at once, and not after 50 ms.
+[A later fix](thaw-of-a-sender-stops-its-host.md) bounds those reads.
 
 **Test.** `TestAThawLosesNoAnswerToTheDevicesQueue` had 4,096 of 10,000 answers before. The device dropped packets in 2 of 9 moves before, and in none of 9 after.
 In the six of those whose load ended near the thaw, the last answer came at most 1.2 s after the commit or the load's end. A quarter of the CPU was stolen, so that says little of the usual time.

@@ -15,9 +15,12 @@ const (
 	// These bound what is then read ahead. Only TCP gains by it.
 	backlogBytes, backlogPackets, backlogOthers = 4 << 20, 4096, turnReads
 
-	// A thawed task is given burstPackets of those that have waited, and then its device is read. Its program
+	// A thawed task is given burstSegments of the TCP data that has waited, and then its device is read. Its program
 	// answers the rest within burstLasts.
-	burstPackets, burstLasts = 256, time.Second
+	burstSegments, burstLasts = 256, time.Second
+	// The host's lanes stand still meanwhile, and the program may send without end. So each of those segments pays for
+	// only readsEach, and the whole thaw for thawBytes.
+	readsEach, thawBytes = 3, 16 << 20
 )
 
 // unread follows whether a device's turns leave packets in it.
@@ -46,15 +49,21 @@ func (u *unread) pressed(now time.Time) bool {
 
 // makeRoom reads a device that is being given the packets of a freeze. Each draws an acknowledgement and a reply, and those of
 // thousands of connections would overflow it. No agent has a copy of what is dropped there, and a restored socket that
-// has measured the freeze resends only after seconds.
-func (d *device) makeRoom(now time.Time) {
+// has measured the freeze resends only after seconds. It stops at about most bytes, and returns how many it has read.
+func (d *device) makeRoom(now time.Time, most int) (size int) {
 	d.behind.burstEnds = now.Add(burstLasts)
 	d.behind.note(now, true)
-	for size, more := 0, true; more && d.watch != nil && size < backlogBytes; {
-		var bytes int
-		bytes, more = d.readSome(now, turnReads, 1)
-		size += max(bytes, turnReads) // reads that fail count too
+	for range readsEach * burstSegments / turnReads {
+		if d.watch == nil || size >= most {
+			break
+		}
+		bytes, more := d.readSome(now, turnReads, 1)
+		size += bytes
+		if !more {
+			break
+		}
 	}
+	return size
 }
 
 // sendBacklog is the turn that follows such a gap. It looks at all that waits before it sends any.

@@ -34,9 +34,9 @@ type idleGuest struct{ agent.Guest }
 
 func (idleGuest) Resume(now time.Time, done agent.Done) { done(now, nil) }
 
-// The kernel answers each segment at once, here with a reset, and a device's queue takes only 4,096.
-func TestAThawLosesNoAnswerToTheDevicesQueue(t *testing.T) {
-	const segments, host, store = 10_000, 1, 2
+// wakingGuest returns a task whose device is paused, and for which some segments wait.
+func wakingGuest(t *testing.T, segments uint32) (*guest, *loneHost) {
+	const host, store = 1, 2
 	d, _ := pausedDevice(t, self)
 	now, h := time.Now(), new(loneHost)
 	h.Agent = agent.New(now, agent.Config{
@@ -47,11 +47,38 @@ func TestAThawLosesNoAnswerToTheDevicesQueue(t *testing.T) {
 	d.port = h.port
 	d.runtime.cfg.Watch = func(addr.ID, int, loop.Turn) (*loop.Watch, error) { return new(loop.Watch), nil }
 	g := &guest{runtime: d.runtime, port: h.port, device: d, room: new(fixedRoom(maxWaiting)), running: true, waking: true}
-	for i := range uint32(segments) {
-		header := segment.Header{From: netip.AddrPortFrom(peer.Addr(), 7), To: netip.AddrPortFrom(self.Addr(), 7), Flags: segment.ACK, Seq: i}
-		g.Deliver(now, peer, 0, pack(header.Build('x').Packet, false))
+	for i := range segments {
+		g.Deliver(now, peer, 0, pack(strayData(i), false))
 	}
+	return g, h
+}
 
+// strayData returns a segment that the kernel answers at once, with a reset.
+func strayData(seq uint32) []byte {
+	header := segment.Header{From: netip.AddrPortFrom(peer.Addr(), 7), To: netip.AddrPortFrom(self.Addr(), 7), Flags: segment.ACK, Seq: seq}
+	return header.Build('x').Packet
+}
+
+// All of the host's lanes wait for a thaw.
+func TestAThawReadsNoMoreThanItsSegmentsPayFor(t *testing.T) {
+	g, h := wakingGuest(t, burstSegments+1)
+	for i := range uint32(3000) { // the task has much to send of its own
+		if err := g.device.inject(strayData(i)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.waking = false
+	g.flow(time.Now())
+	if sent := h.Stats().DataPackets; sent > readsEach*burstSegments {
+		t.Errorf("the thaw has sent %d packets", sent)
+	}
+}
+
+// A device's queue takes only 4,096.
+func TestAThawLosesNoAnswerToTheDevicesQueue(t *testing.T) {
+	const segments = 10_000
+	g, h := wakingGuest(t, segments)
+	d, now := g.device, time.Now()
 	g.waking = false
 	g.flow(now)
 	d.buffers().writeOut()

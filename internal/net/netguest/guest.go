@@ -223,9 +223,14 @@ func (g *guest) flow(now time.Time) {
 	if g.device != nil {
 		g.device.start()
 	}
-	for i, p := range g.waiting {
-		if g.device != nil && i > 0 && i%burstPackets == 0 {
-			g.device.makeRoom(now)
+	segments, bytesLeft := 0, thawBytes
+	for _, p := range g.waiting {
+		if g.device != nil && segments == burstSegments {
+			segments = 0
+			bytesLeft -= g.device.makeRoom(now, bytesLeft)
+		}
+		if wire.NeedsAck(p.payload) {
+			segments++
 		}
 		g.Deliver(now, p.from, 0, p.payload)
 	}
