@@ -2,6 +2,7 @@ package tcpstate
 
 import (
 	"maps"
+	"slices"
 
 	"perch.example/perch/internal/net/segment"
 )
@@ -25,6 +26,12 @@ func (w *Watch) ReceivedLateOpening(packet []byte) (deliver bool) {
 	if s.Has(segment.SYN) {
 		return !w.replays(f, s) && w.receive(f, s)
 	}
+	w.firsts.repeats(f, s) // any further copy is vetted too
+	return w.receiveIfAwaited(f, s)
+}
+
+// receiveIfAwaited is receive for a first segment whose connection may have finished.
+func (w *Watch) receiveIfAwaited(f flow, s segment.Segment) (deliver bool) {
 	if _, waits := w.vetting[f]; waits || w.kernel == nil {
 		return false
 	}
@@ -64,7 +71,7 @@ func (w *Watch) vet(kernel Kernel) {
 			return
 		}
 		for _, s := range found {
-			if s.exists() && !w.gate.frozen {
+			if !w.gate.frozen {
 				w.deliverVetted(s)
 			}
 		}
@@ -77,12 +84,27 @@ func (w *Watch) vet(kernel Kernel) {
 // deliverVetted gives a socket the segments that have waited for its lookup.
 func (w *Watch) deliverVetted(to socket) {
 	queue := w.vetting[to.flow]
-	if len(queue) > 0 && to.info.Bytes_received > 0 { // the server has the request, and may be about to close
-		queue = queue[1:]
+	if len(queue) == 0 {
+		return
+	}
+	if !to.exists() || to.info.Bytes_received > 0 { // the server has had the request, and has closed or may be about to
+		first := queue[0]
+		w.answerRepeat(to.flow, first)
+		queue = slices.DeleteFunc(queue, func(s segment.Segment) bool { return !to.exists() || s.Seq() == first.Seq() })
 	}
 	for _, s := range queue {
 		if w.receive(to.flow, s) {
 			_ = w.kernel.Inject(s.Seal().Packet) // as if lost, which the client repairs
 		}
+	}
+}
+
+// answerRepeat follows the dropping of a first segment, whose client may lack an answer. The kernel gets an old segment without data
+// in its place, which draws an acknowledgement from a socket and a reset from a listener. If the Watch has not seen the SYN, the
+// listener may still have only a cookie, and must not reset the connection.
+func (w *Watch) answerRepeat(f flow, first segment.Segment) {
+	const beyondCookie = 8 // Linux takes a cookie that is numbered up to three bytes off
+	if w.firsts.generationOf(firstSegmentKey(f, first.Seq())) != nil {
+		_ = w.kernel.Inject(first.Carrying(first.Seq()-beyondCookie, segment.ACK, nil).Packet) // the client repeats itself again
 	}
 }

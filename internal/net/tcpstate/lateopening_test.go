@@ -1,6 +1,8 @@
 package tcpstate
 
 import (
+	"net/netip"
+	"os"
 	"slices"
 	"testing"
 
@@ -88,4 +90,52 @@ func TestALateOpeningOpensNoFinishedConnectionAgain(t *testing.T) {
 	}
 	must(0, server.Inject(request))
 	eventually(t, "the listener takes a copy that nobody has vetted", func() bool { return server.accept() != nil })
+}
+
+// An outsideClient plays one connection to a task that answers with SYN cookies.
+type outsideClient struct {
+	flow
+	server *task
+	ack    uint32
+}
+
+func (c *outsideClient) send(flags segment.Flags, seq uint32, data string) {
+	if packet := c.toward(c.server.id, flags, seq, c.ack).Build([]byte(data)...).Packet; c.server.watch.Received(packet) {
+		must(0, c.server.Inject(packet))
+	}
+}
+
+func TestAnUnmarkedCopyOfAFirstSegmentOpensNoFinishedConnectionAgain(t *testing.T) {
+	t.Parallel()
+	_, server := newTasks(t, 1)
+	must(0, server.Inside(func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("2"), 0) }))
+	client := outsideClient{flow: flow{netip.MustParseAddr("2001:db8::1"), port, 1}, server: server}
+	client.send(segment.SYN, 99, "")
+	client.ack = server.takeWire(t, segment.SYN|segment.ACK).Seq() + 1
+	client.send(segment.ACK, 100, "request")
+	var s *int
+	eventually(t, "the server has accepted", func() bool {
+		s = server.accept()
+		return s != nil
+	})
+	server.takeWire(t, segment.ACK)
+	must(unix.Write(*s, []byte("?")))
+	server.takeWire(t, segment.ACK)
+	client.ack++
+	client.send(segment.ACK, 107, "") // so the server's timer sends nothing more
+	client.ack--
+
+	client.send(segment.ACK, 100, "request")
+	eventually(t, "the repeat is acknowledged", func() bool {
+		answer := server.takeWire(t, segment.ACK)
+		return answer.Bare() && answer.Ack() == 107
+	})
+
+	client.send(segment.RST, 107, "")
+	eventually(t, "the server's socket has closed", func() bool { return info(s).State == stateClose })
+	client.send(segment.ACK, 100, "request")
+	if server.accept() != nil {
+		t.Fatal("the request came twice")
+	}
+	server.takeWire(t, segment.RST)
 }

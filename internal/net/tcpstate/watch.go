@@ -60,6 +60,7 @@ type following struct {
 	gate        gate
 	// vetting has the segments of connections whose late first segment awaits a lookup. That segment comes first.
 	vetting map[flow][]segment.Segment
+	firsts  firstSegments
 	// connecting has the handshakes that began on another machine, whose clock the answer may echo.
 	connecting map[flow]bool
 	// replayed has the outsiders that were made to repeat a handshake, and the clock of the segment that was dropped.
@@ -102,11 +103,14 @@ func NewWatch(self addr.ID) *Watch { return &Watch{self: self} }
 func (w *Watch) Attach(k Kernel) {
 	w.mu.Lock()
 	defer w.unlock()
+	if w.firsts.aging != nil {
+		w.firsts.aging.Stop()
+	}
 	w.following = following{kernel: k}
 }
 
 func (w *Watch) unlock() {
-	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.resumed)+len(w.silent)+len(w.rousing)+len(w.shut)+len(w.vetting) > 0)
+	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.resumed)+len(w.silent)+len(w.rousing)+len(w.shut)+len(w.vetting)+w.firsts.size() > 0)
 	w.mu.Unlock()
 }
 
@@ -122,6 +126,9 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	defer w.unlock()
 	if w.queuesForVetting(f, s) {
 		return false
+	}
+	if w.firsts.repeats(f, s) {
+		return w.receiveIfAwaited(f, s)
 	}
 	return w.receive(f, s)
 }
@@ -163,6 +170,7 @@ func (w *Watch) receive(f flow, s segment.Segment) (deliver bool) {
 			w.forget(f)
 		}
 	case s.Has(segment.SYN):
+		w.expectFirstSegment(f, s)
 		return w.open(f, s)
 	case o != nil:
 		return w.record(o, s)
