@@ -37,6 +37,7 @@ mention were all models.
 | [hosts-differ](hosts-differ.md) | Another vDSO, comparing kernel series, clocks, and a newcomer's first steps |
 | [ordinary-programs](ordinary-programs.md) | Keyrings, NUMA policies, terminals and relinked sockets |
 | [pinned-pages](pinned-pages.md) | Copying memory ahead beside direct I/O |
+| [slow-stops](slow-stops.md) | Stopping a task whose threads wait for a disk or a quota, and which failures a source remembers |
 | [stall-forecast](stall-forecast.md) | A greatest stall, and how well counting forecasts a freeze |
 | [kubernetes-in-the-field](kubernetes-in-the-field.md) | Nodes that come and go, Services' fields, and shared claims |
 | [kernel-state](kernel-state.md) | Comparing a process with its standby by the kernel's own types, and what a move by CRIU changes |

@@ -12,6 +12,6 @@
 
 **Cost.** A task whose stop is late can read the raised weight for that moment.
 
-**What is left.** A weight does not lift a quota, so `overloaded-container-with-a-cpu-limit-never-stops` stays open. There the first thread must stop before the others are asked, and waits behind them all.
+A weight does not lift a quota, which took [another fix](overloaded-container-with-a-cpu-limit-never-stops.md).
 
 **Tests.** The script fails without the fix. `TestOnlyALateStopIsRaisedAndThenLoweredBeforeItEnds` covers the timing.

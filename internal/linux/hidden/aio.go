@@ -66,6 +66,9 @@ func (t Thread) AIOContexts() (all []AIOContext, _ error) {
 	return all, w.err
 }
 
+// ErrUnfinishedAIO says that the timeout of [Thread.AwaitAIO] has passed.
+var ErrUnfinishedAIO = errors.New("a request of its asynchronous I/O has not ended")
+
 // AwaitAIO waits until the thread's process, which must be stopped, has no unfinished request.
 func (t Thread) AwaitAIO(timeout time.Duration) error {
 	for began := time.Now(); ; time.Sleep(100 * time.Microsecond) {
@@ -74,7 +77,7 @@ func (t Thread) AwaitAIO(timeout time.Duration) error {
 			return err
 		}
 		if time.Since(began) > timeout {
-			return errors.New("a request of its asynchronous I/O has not ended")
+			return ErrUnfinishedAIO
 		}
 	}
 }

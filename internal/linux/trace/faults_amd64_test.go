@@ -40,7 +40,7 @@ func TestAStopLeavesNoFaultWaiting(t *testing.T) {
 	for i := 0; i < 100 && !t.Failed(); i++ {
 		time.Sleep(100 * time.Microsecond) // It runs meanwhile.
 		must(0, spare.Thread(func() error {
-			frozen, err := Freeze(pid, Code{})
+			frozen, err := Freeze(pid, nil, Code{})
 			if err == nil {
 				check("a tracer's stop")
 				frozen.Thaw()

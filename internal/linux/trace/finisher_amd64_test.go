@@ -24,7 +24,7 @@ func threadsOf(pid int) []int {
 var stops = map[string]func(pid int) error{
 	"freeze": func(pid int) error {
 		return spare.Thread(func() error {
-			frozen, err := Freeze(pid, must(findVDSO(pid)))
+			frozen, err := Freeze(pid, nil, must(findVDSO(pid)))
 			if err == nil {
 				frozen.Thaw()
 			}
@@ -33,7 +33,7 @@ var stops = map[string]func(pid int) error{
 	},
 	"throttle": func(pid int) error {
 		err := spare.Thread(func() error { return Hold(threadsOf(pid), time.Now()) }) // Most threads are slower to stop.
-		if errors.Is(err, errRunning) {
+		if errors.Is(err, ErrSlow) {
 			return nil // One sleeps outside any transfer, as in a page fault. The throttle too then ends its thread, and goes on.
 		}
 		return err

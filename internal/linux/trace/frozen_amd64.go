@@ -1,7 +1,7 @@
 package trace
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"time"
 	"unsafe"
@@ -18,8 +18,10 @@ type Frozen struct{ threads group }
 //
 // No thread stops in the midst of clockCode, which is the vDSO. If one is in a handler that will return there, the error is
 // [ErrInHandler], and the caller may try again. likely are threads that the process has lately had, which spares their listing.
-func Freeze(pid int, clockCode Code, likely ...int) (*Frozen, error) {
-	f := new(Frozen)
+//
+// parked may be nil. Otherwise the caller is in its Run.
+func Freeze(pid int, parked *Parked, clockCode Code, likely ...int) (*Frozen, error) {
+	f := &Frozen{threads: parked.group()}
 	stopped, err := f.threads.stop(pid, clockCode, likely)
 	if err == nil {
 		err = f.awaitEnds(pid, stopped)
@@ -36,7 +38,7 @@ func Freeze(pid int, clockCode Code, likely ...int) (*Frozen, error) {
 func (f *Frozen) awaitEnds(pid, stopped int) error {
 	for deadline := time.Now().Add(stopPatience); !hasThreads(pid, stopped); {
 		if time.Now().After(deadline) {
-			return errors.New("a thread is slow to end")
+			return fmt.Errorf("%w: it is slow to end", ErrSlow)
 		}
 		for _, t := range f.threads {
 			t.collect()

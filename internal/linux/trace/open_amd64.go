@@ -2,9 +2,9 @@ package trace
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/node/sched"
 )
 
@@ -26,11 +25,16 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 		return nil, os.NewSyscallError("pidfd_open", err)
 	}
 	defer func() { _ = unix.Close(process) }()
+	var parking Parking
+	if err := parking.Await(context.Background(), func() []int { return []int{pid} }); err != nil {
+		return nil, err
+	}
 	tracing.Lock()
 	defer tracing.Unlock()
-	err = spare.Thread(func() error {
+	parked := parking.Take(pid)
+	err = parked.Run(func() error {
 		_ = sched.PromptThread() // The process waits whenever this thread does.
-		var all group
+		all := parked.group()
 		defer func() {
 			for _, t := range all {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
@@ -63,68 +67,108 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	return file, nil
 }
 
-// stop stops all of a process's threads, and counts them. Any others are ending. The first goes first, since an exec of its own could bring others unseen.
-func (g *group) stop(pid int, outside Code, likely []int) (stopped int, _ error) {
-	deadline := time.Now().Add(stopPatience)
-	if err := g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]; err != nil {
-		return 0, err
-	}
-	var stacks stackReader
-	defer stacks.close()
-	var inHandler error // The others must stop all the same, or they could not be let go.
-	var slow []Thread
+// firstAlone is how long a stop waits for a process's first thread to get a processor before it interrupts the others. Under a quota of CPU time,
+// the first may get its turn only once they have given up theirs.
+const firstAlone = 5 * time.Millisecond
+
+// stop stops all of a process's threads, and counts them. Any others are ending. The group may already have some that are parked.
+// The first goes first, since an exec of its own could bring others unseen.
+func (g *group) stop(pid int, outside Code, likely []int) (stopped int, failure error) {
+	s := &stopping{deadline: time.Now().Add(stopPatience), outside: outside}
+	defer s.stacks.close()
 	defer func() {
-		if len(slow) > 0 {
-			g.giveUp(slow)
+		if len(s.slow) > 0 {
+			g.giveUp(s.slow)
 		}
 	}()
-	settle := func(t Thread, sleepers *sleeperSearch) error {
-		err := t.settle(deadline, outside, &stacks, sleepers)
-		if errors.Is(err, errRunning) && !isEnding(int(t)) { // The stop then fails.
-			slow = append(slow, t)
-		}
-		if errors.Is(err, ErrInHandler) {
-			inHandler = err
-			return nil
-		}
-		return err
+	first, seen := Thread(pid), map[int]bool{pid: true}
+	for _, t := range *g {
+		seen[int(t)] = true
 	}
-	if err := settle(Thread(pid), nil); err != nil {
-		return 0, err
+	if !slices.Contains(*g, first) {
+		failure = g.seize([]int{pid}, unix.PTRACE_O_SUSPEND_SECCOMP)[pid]
 	}
-	seen := map[int]bool{pid: true}
-	stopped = 1
-	for !hasThreads(pid, stopped) {
-		fresh, err := unseenThreads(pid, seen, likely)
-		if err != nil || len(fresh) == 0 {
-			return stopped, cmp.Or(err, inHandler)
+	if failure == nil {
+		if _, err := first.pollUntil(time.Now().Add(firstAlone), unix.WNOWAIT); errors.Is(err, ErrSlow) && first.isRunnable() {
+			failure = g.seizeUnseen(pid, seen, likely)
 		}
-		settled := len(*g)
-		var failure error // Every thread that has been interrupted must be settled, or its call would end early.
-		for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
-			if !isEnding(tid) {
-				failure = err
-			}
+		unsettled := s.settle(first, nil)
+		failure = cmp.Or(unsettled, failure)
+	}
+	fresh := slices.DeleteFunc(slices.Clone(*g), func(t Thread) bool { return t == first })
+	for stopped = 1; ; {
+		// Every thread that has been interrupted must be settled, or its call would end early.
+		more, unsettled := s.settleAll(fresh)
+		if err := cmp.Or(failure, unsettled); err != nil {
+			return 0, err
 		}
-		sleepers := searchSleepers(len(*g)-settled, outside)
-		for _, t := range (*g)[settled:] {
-			err := settle(t, sleepers)
-			if err == nil {
-				stopped++
-			} else if slices.Contains(slow, t) || !isEnding(int(t)) {
-				failure = cmp.Or(failure, err)
-			}
+		stopped += more
+		if hasThreads(pid, stopped) {
+			return stopped, s.inHandler
 		}
-		if err := sleepers.finish(); errors.Is(err, ErrInHandler) {
-			inHandler = err
-		} else {
+		settled, known := len(*g), len(seen)
+		failure = g.seizeUnseen(pid, seen, likely)
+		if len(seen) == known {
+			return stopped, cmp.Or(failure, s.inHandler)
+		}
+		fresh = (*g)[settled:]
+	}
+}
+
+// seizeUnseen adds those of [unseenThreads] that are not ending.
+func (g *group) seizeUnseen(pid int, seen map[int]bool, likely []int) error {
+	fresh, failure := unseenThreads(pid, seen, likely)
+	for tid, err := range g.seize(fresh, unix.PTRACE_O_SUSPEND_SECCOMP) {
+		if !isEnding(tid) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// A stopping is what one stop learns as it settles the threads.
+type stopping struct {
+	deadline time.Time
+	outside  Code
+	stacks   stackReader
+	// slow have not stopped in time, so the stop fails.
+	slow []Thread
+	// inHandler fails it too, but the other threads must stop all the same, or they could not be let go.
+	inHandler error
+}
+
+func (s *stopping) settle(t Thread, sleepers *sleeperSearch) error {
+	err := t.settle(s.deadline, s.outside, &s.stacks, sleepers)
+	if errors.Is(err, ErrSlow) && !isEnding(int(t)) {
+		s.slow = append(s.slow, t)
+	}
+	return s.unlessInHandler(err)
+}
+
+// settleAll counts the threads that have stopped. It passes over any that is ending.
+func (s *stopping) settleAll(threads []Thread) (stopped int, failure error) {
+	if len(threads) == 0 {
+		return 0, nil
+	}
+	sleepers := searchSleepers(len(threads), s.outside)
+	for _, t := range threads {
+		err := s.settle(t, sleepers)
+		if err == nil {
+			stopped++
+		} else if slices.Contains(s.slow, t) || !isEnding(int(t)) {
 			failure = cmp.Or(failure, err)
 		}
-		if failure != nil {
-			return 0, failure
-		}
 	}
-	return stopped, inHandler
+	unfinished := s.unlessInHandler(sleepers.finish())
+	return stopped, cmp.Or(failure, unfinished)
+}
+
+func (s *stopping) unlessInHandler(err error) error {
+	if errors.Is(err, ErrInHandler) {
+		s.inHandler = err
+		return nil
+	}
+	return err
 }
 
 // hasThreads reports whether a process has just so many, which is much cheaper to ask than their list.
@@ -351,8 +395,4 @@ func ptraceWith[T any](t Thread, request uintptr, value *T) error {
 		return os.NewSyscallError("ptrace", errno)
 	}
 	return nil
-}
-
-func procPath(pid int, name ...any) string {
-	return fmt.Sprint("/proc/", pid, "/", fmt.Sprint(name...))
 }

@@ -23,10 +23,12 @@ func (Thread) carryOnCall() error { return nil }
 
 func (Call) failsAtStop() bool { return false }
 
+func (Thread) mayAwaitDisk() bool { return false }
+
 // releaseSlow leaves them to the end of their tracer.
 func releaseSlow(slow []Thread, _ func(Call) bool) error {
 	if len(slow) > 0 {
-		return errRunning
+		return ErrSlow
 	}
 	return nil
 }

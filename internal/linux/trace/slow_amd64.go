@@ -26,7 +26,7 @@ var (
 // awaitStop is waitUntil with that grace.
 func (t Thread) awaitStop(deadline time.Time) (Stop, error) {
 	stop, err := t.waitUntil(deadline)
-	for errors.Is(err, errRunning) && time.Since(deadline) < runnableGrace {
+	for errors.Is(err, ErrSlow) && time.Since(deadline) < runnableGrace {
 		if !t.isRunnable() {
 			return t.wait(unix.WNOHANG) // It may just have stopped.
 		}
@@ -57,16 +57,33 @@ func (t Thread) mayBeCut() bool {
 	return isWhole
 }
 
+// mayAwaitDisk is for a thread that sleeps. It is false if the thread waits for a child, or for the lock of its memory, which every
+// round of a copy takes. It is also false in a blocking transfer, which only a prompt tracer keeps whole.
+func (t Thread) mayAwaitDisk() bool {
+	text, _ := os.ReadFile(procPath(int(t), "syscall")) // It may have ended.
+	var number int
+	if _, err := fmt.Sscan(string(text), &number); err != nil {
+		return bytes.HasPrefix(text, []byte("running")) // It has woken since, and may still be in that call.
+	}
+	const inFault = -1
+	switch number {
+	case inFault, unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_BRK, unix.SYS_FUTEX,
+		unix.SYS_CLONE, unix.SYS_CLONE3, unix.SYS_FORK, unix.SYS_VFORK, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_EXIT, unix.SYS_EXIT_GROUP:
+		return false
+	}
+	return !t.mayBeCut()
+}
+
 // releaseSlow lets each of some interrupted threads go as soon as it has stopped, and has it carry on its call. If it fails, the
 // calling thread must end to free the rest.
 func releaseSlow(slow []Thread, repeats func(Call) bool) (failure error) {
 	for deadline := time.Now().Add(releaseTimeout); len(slow) > 0; {
 		slow = slices.DeleteFunc(slow, func(t Thread) bool {
 			err := t.releaseIfStopped(repeats)
-			if errors.Is(err, errRunning) && time.Now().Before(deadline) && t.mayBeCut() {
+			if errors.Is(err, ErrSlow) && time.Now().Before(deadline) && t.mayBeCut() {
 				return false
 			}
-			if errors.Is(err, errRunning) { // It may have stopped since.
+			if errors.Is(err, ErrSlow) { // It may have stopped since.
 				err = t.releaseIfStopped(repeats)
 			}
 			failure = errors.Join(failure, err)

@@ -3,6 +3,7 @@ package trace
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -60,7 +61,8 @@ func (t Thread) Wait() (Stop, error) { return t.wait(0) }
 // ErrContinued says that a process which had to stay stopped has been sent SIGCONT.
 var ErrContinued = errors.New("it was sent SIGCONT in its freeze")
 
-var errRunning = errors.New("the thread has not stopped")
+// ErrSlow says that a thread has not stopped in time. It may well do so at the next try.
+var ErrSlow = errors.New("the thread has not stopped")
 
 func (t Thread) wait(options int) (_ Stop, err error) {
 	var info unix.Siginfo
@@ -71,10 +73,16 @@ func (t Thread) wait(options int) (_ Stop, err error) {
 		return 0, os.NewSyscallError("waitid", err)
 	}
 	if info.Signo == 0 {
-		return 0, errRunning
+		return 0, ErrSlow
 	}
 	const stopped = 0x7f
 	return Stop(statusIn(&info))<<8 | stopped, nil
+}
+
+// peek returns nil if the thread has stopped, and leaves that stop to be waited for.
+func (t Thread) peek() error {
+	_, err := t.wait(unix.WNOHANG | unix.WNOWAIT)
+	return err
 }
 
 // statusIn returns si_status, which unix.Siginfo does not name.
@@ -84,10 +92,12 @@ func statusIn(info *unix.Siginfo) int32 {
 }
 
 // waitUntil is Wait for a thread that may be frozen, or in a call that cannot be interrupted.
-func (t Thread) waitUntil(deadline time.Time) (Stop, error) {
+func (t Thread) waitUntil(deadline time.Time) (Stop, error) { return t.pollUntil(deadline, 0) }
+
+func (t Thread) pollUntil(deadline time.Time, options int) (Stop, error) {
 	for pause := 20 * time.Microsecond; ; pause = min(2*pause, time.Millisecond) {
-		stop, err := t.wait(unix.WNOHANG)
-		if !errors.Is(err, errRunning) || time.Now().After(deadline) {
+		stop, err := t.wait(unix.WNOHANG | options)
+		if !errors.Is(err, ErrSlow) || time.Now().After(deadline) {
 			return stop, err
 		}
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // the runtime's sleeps last a millisecond
@@ -128,7 +138,7 @@ func Hold(tids []int, until time.Time) (failure error) {
 	for _, t := range seized {
 		stop, err := t.waitUntil(until)
 		switch {
-		case errors.Is(err, errRunning):
+		case errors.Is(err, ErrSlow):
 			slow, err = append(slow, t), nil
 		case err == nil && stop == requestedStop:
 			held, err = append(held, t), t.carryOnCall()
@@ -161,4 +171,8 @@ func Continue(pid int) error {
 			func() error { return t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal())) }, wait, func() error { return t.Detach(stop) },
 		)
 	})
+}
+
+func procPath(pid int, name ...any) string {
+	return fmt.Sprint("/proc/", pid, "/", fmt.Sprint(name...))
 }

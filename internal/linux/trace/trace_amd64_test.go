@@ -32,7 +32,10 @@ func TestMain(m *testing.M) {
 		must(os.Stdin.Read(make([]byte, 1)))
 		panic(unix.Exec("/proc/self/exe", os.Args, nil))
 	}
-	stopPatience, releaseTimeout = time.Minute, time.Minute // A busy machine must fail no test.
+	if os.Args[0] == "saver" {
+		runSaver()
+	}
+	stopPatience, releaseTimeout, parkTimeout = time.Minute, time.Minute, time.Minute // A busy machine must fail no test.
 	m.Run()
 }
 

@@ -155,7 +155,7 @@ func (b *brake) apply(tree *Tree) error {
 func (b *brake) stopBetweenEvents(tree Tree) ([]zombie, error) {
 	const tries, patience = 20, 500 * time.Millisecond
 	for left, began := tries-1, time.Now(); ; left-- {
-		told, err := b.stop(tree.Root)
+		told, err := b.stop(tree)
 		if err != nil || left <= 0 || time.Since(began) > patience || !haveEvents(tree.watches) {
 			return told, err
 		} else if err := b.hideStops(tree, told); err != nil {
@@ -205,7 +205,8 @@ const brakeWorkers = 8
 // stop goes from parents to their children, since one may wait for its child's exec, and none may find its child stopped.
 // It ends with a pass that finds none running, because a process that ends gives its children to another.
 // It returns the zombies of which their parents were told before any child's stop.
-func (b *brake) stop(root int) (told []zombie, _ error) {
+func (b *brake) stop(t Tree) (told []zombie, _ error) {
+	root := t.Root
 	view := &hiddenView{tree: Tree{Root: root}}
 	for seen := map[int]bool{}; ; {
 		all, err := tree(root)
@@ -216,7 +217,7 @@ func (b *brake) stop(root int) (told []zombie, _ error) {
 			seen[pid] = true
 			// The view may be older than the stop of this process's parent, so a fresh one confirms it.
 			continued := pid != root && view.of(pid).Continued && (&hiddenView{tree: view.tree}).of(pid).Continued
-			if err := b.stopOne(pid, continued); err != nil {
+			if err := b.stopOne(t, pid, continued); err != nil {
 				return nil, err
 			}
 			more, err := zombiesAmong(childrenOf(pid))
@@ -227,7 +228,7 @@ func (b *brake) stop(root int) (told []zombie, _ error) {
 	}
 }
 
-func (b *brake) stopOne(pid int, continued bool) error {
+func (b *brake) stopOne(t Tree, pid int, continued bool) error {
 	switch s, err := awaitHead(pid); {
 	case err != nil || s.ended || s.stopped:
 		return err
@@ -236,33 +237,62 @@ func (b *brake) stopOne(pid int, continued bool) error {
 	default:
 		if err := b.note(brakeNote{PID: pid, Running: true, Continued: continued}); err != nil {
 			return err
-		} else if err := stopProcess(pid); err != nil {
+		} else if err := t.stopForFreeze(pid); err != nil {
 			return fmt.Errorf("stop process %q: %w", s.name, err)
 		}
 		return nil
 	}
 }
 
-// stopPatience is for a thread in a call that cannot be interrupted.
-const stopPatience = 10 * time.Second
+const (
+	// stopPatience is for a thread that has no processor, or that waits for its child.
+	stopPatience = 10 * time.Second
+	// diskTimeout is for one that has begun a slow call since the task's turn. It keeps the others' stall below 2 s.
+	diskTimeout = time.Second
+)
 
 var errUnstopped = errors.New("one of its threads does not stop")
 
-func stopProcess(pid int) (err error) {
+func stopProcess(pid int) error { return stopUnless(pid, nil, func() bool { return false }) }
+
+// stopForFreeze is stopProcess, but does not keep the task waiting for a disk.
+func (t Tree) stopForFreeze(pid int) error {
+	deadline := time.Now().Add(diskTimeout)
+	return stopUnless(pid, t.parking, func() bool {
+		isOver := time.Now().After(deadline)
+		select {
+		case <-t.aborted:
+			isOver = true
+		default:
+		}
+		return isOver && len(trace.DiskSleepers(pid)) > 0
+	})
+}
+
+// stopUnless asks givesUp whenever the process has been slow to stop.
+func stopUnless(pid int, parking *trace.Parking, givesUp func() bool) error {
 	const again = 100 * time.Millisecond // since an exec or a SIGCONT undoes the signal
 	for range stopPatience / again {
 		if err := unix.Kill(pid, unix.SIGSTOP); err != nil && !gone(err) {
 			return os.NewSyscallError("kill", err)
-		} else if _, err := awaitStop(pid, again); !errors.Is(err, errUnstopped) {
+		}
+		parking.Take(pid).Release() // Those threads meet the signal before their next instruction.
+		if _, err := awaitStop(pid, again); !errors.Is(err, errUnstopped) {
 			return err
+		}
+		if givesUp() {
+			return fmt.Errorf("%w: it is waiting for a disk", errUnstopped)
 		}
 	}
 	return errUnstopped
 }
 
 // awaitStop returns a process's threads once all have stopped, and none has a tracer.
-func awaitStop(pid int, patience time.Duration) (stopped []int, err error) {
+func awaitStop(pid int, patience time.Duration, except ...int) (stopped []int, err error) {
 	began, seen := time.Now(), map[int]bool{}
+	for _, tid := range except {
+		seen[tid] = true
+	}
 	for {
 		tids, err := threadsOf(pid)
 		if tids = slices.DeleteFunc(tids, func(tid int) bool { return seen[tid] }); err != nil || len(tids) == 0 {

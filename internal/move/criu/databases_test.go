@@ -99,7 +99,7 @@ func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 	tree := python(t, withDatabase+"print()\nwhile not os.path.exists('enough'): os.stat('db')")
 	tree.findDatabases()
 	b := new(brake)
-	for must(b.stop(tree.Root)); ; must(b.stop(tree.Root)) {
+	for must(b.stop(tree)); ; must(b.stop(tree)) {
 		if err := tree.databases.update(tree, true); errors.Is(err, sqlite.ErrBusy) {
 			break
 		} else if err != nil {
@@ -117,7 +117,7 @@ func TestTheBrakeDoesNotHoldAThreadWithADatabasesNumbersInHand(t *testing.T) {
 
 func TestAStopThatIsTriedAgainKeepsABlockedStopSignal(t *testing.T) {
 	tree, b := python(t, "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, [s.SIGTSTP]); s.raise_signal(s.SIGTSTP)"), new(brake)
-	must(b.stop(tree.Root))
+	must(b.stop(tree))
 	if must(0, b.lift(tree)); !hasSignal(must(readStatus(tree.Root)).ownPending, unix.SIGTSTP) {
 		t.Error("it is gone")
 	}

@@ -58,24 +58,6 @@ type standbyHost interface {
 	isPrivileged() bool
 }
 
-// refusalNoteName names the note that says why standbys have failed to carry this copy. It ends with the copy, so a task
-// is given new tries at its next host.
-const refusalNoteName = "refusals"
-
-// standbyTries is how many may fail before CRIU takes over. Planning finds most of what lasts, so a later refusal is often
-// for something that the task had only for a moment.
-const standbyTries = 2
-
-// rememberRefusal follows an aborted move. If it fails, the next move meets the refusal again.
-func (p *Pipeline) rememberRefusal(t mover.Task) {
-	if t.Fallback == "" {
-		return
-	}
-	var refusals []string
-	_, _ = readNote(p.workload.notePath(refusalNoteName), &refusals)
-	_ = writeNote(p.workload.notePath(refusalNoteName), append(refusals, t.Fallback))
-}
-
 // planStandbys returns the departures of some running trees, which the caller must close. Its error says why CRIU must
 // carry them.
 func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
@@ -104,14 +86,7 @@ func (p *Pipeline) checkMayUseStandbys(trees []Tree) error {
 	if trees[0].oldTarget {
 		return errors.New("a standby needs cluster version 0.7, which `perch upgrade finish` sets")
 	}
-	var refusals []string
-	if _, err := readNote(p.workload.notePath(refusalNoteName), &refusals); err != nil {
-		return err
-	}
-	if len(refusals) >= standbyTries {
-		return errors.New(refusals[len(refusals)-1])
-	}
-	return nil
+	return p.checkNotRefused()
 }
 
 func engineFor(notStandby error) mover.Engine {

@@ -34,6 +34,9 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 	}
 	defer p.urgency.raiseTask()()
 	stamp.At("source: pause")
+	for i := range p.trees {
+		p.trees[i].parking, p.trees[i].aborted = &p.parking, ctx.Done()
+	}
 	if err := p.workload.Pause(ctx, t, p.trees); err != nil {
 		return err
 	}

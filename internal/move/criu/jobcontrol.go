@@ -82,7 +82,8 @@ func continueTree(root int, held, hadNews func(pid int) bool) error {
 		if _ = takeNews(pid, s.ownID, children, told); !c.held { // or it hears of them, which is better than to stay stopped
 			return c, nil
 		}
-		if pid == root || trace.Continue(pid) != nil {
+		awaitsDisk := !s.stopped && slices.Contains(trace.DiskSleepers(pid), pid) // and so would trace.Continue
+		if pid == root || awaitsDisk || trace.Continue(pid) != nil {
 			if err := unix.Kill(pid, unix.SIGCONT); err != nil && !gone(err) {
 				return c, os.NewSyscallError("kill", err)
 			}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/priority"
 	"perch.example/perch/internal/net/netrules"
@@ -70,6 +71,11 @@ type Pipeline struct {
 	urgency  urgency
 	signals  *signalWatch // at the source, from the stop until the copy resumes or ends
 
+	// parking has the threads that were in slow calls at the task's turn, until the freeze has stopped the rest.
+	parking trace.Parking
+	// wasSlow says that the source's last step has failed because the task was slow to stop.
+	wasSlow bool
+
 	engine     mover.Engine
 	departures departures // of each tree, at the source of a move by standbys
 	arrivals   arrivals   // and at its target
@@ -123,6 +129,7 @@ func (p *Pipeline) clearImages(settings string) error {
 
 // PrepareCheckpoint implements mover.Mover.
 func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) (err error) {
+	defer func() { err = p.judgeSlowness(err) }()
 	if p.trees, err = p.listTrees(ctx, t); err != nil {
 		return err
 	}
@@ -160,14 +167,27 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 	}
 	p.urgency.findCgroups(p.workload, p.trees)
 	out = newSender(preface)
+	park := func() error { return p.parking.Await(ctx, p.runningProcesses) }
 	atTurn := func() error {
+		if err := park(); err != nil {
+			return err
+		}
 		p.urgency.begin(t)
 		return p.sendOutskirtsAhead(t, out)
 	}
-	if err := copyInRounds(ctx, out, p.copiers(), atTurn); err != nil {
+	if err := copyInRounds(ctx, out, p.copiers(), atTurn, park); err != nil {
 		return err
 	}
 	return out.close()
+}
+
+// runningProcesses lists those that a live move is about to stop.
+func (p *Pipeline) runningProcesses() (all []int) {
+	for i := 0; i < len(p.trees) && !p.cold; i++ {
+		pids, _ := tree(p.trees[i].Root) // The stop meets any failure that lasts.
+		all = append(all, pids...)
+	}
+	return all
 }
 
 // readyEngine chooses that of a live move, and does all that it can before the copy.
@@ -177,6 +197,7 @@ func (p *Pipeline) readyEngine(ctx context.Context, t mover.Task) error {
 	p.departures, notStandby = p.planStandbys(p.trees)
 	p.engine = engineFor(notStandby)
 	for _, d := range p.departures {
+		d.options.Parking = &p.parking
 		d.options.StreamsContents = version.Number(t.Version) >= version.V8
 		if err := d.workload.begin(); err != nil {
 			return err
@@ -303,8 +324,9 @@ func (p *Pipeline) Checkpoint(ctx context.Context, t mover.Task, state io.Writer
 	if p.departures != nil {
 		freeze = p.freezeForStandbys
 	}
+	defer p.parking.Release()
 	if err := freeze(ctx, t, out, sendRest); err != nil {
-		return err
+		return p.judgeSlowness(err)
 	}
 	return out.close()
 }
@@ -557,6 +579,7 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 // Resume implements mover.Mover.
 func (p *Pipeline) Resume(ctx context.Context, t mover.Task) error {
 	stamp.At("resume")
+	p.parking.Release()
 	p.urgency.awaitLowered()
 	p.endSignalWatch()
 	if p.trees == nil && !t.Untouched { // the last mover died in a move
@@ -622,6 +645,7 @@ func (p *Pipeline) Tidy() error {
 // Discard implements mover.Mover.
 func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.urgency.end()
+	p.parking.Release()
 	p.reportLateSignals(t)
 	p.letGo()
 	p.closeStandbys() // first, since a process does not end until its tracer lets go
@@ -631,7 +655,7 @@ func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.settings.close()
 	p.closePages()
 	err := errors.Join(p.releaseLoopback(t), p.paths.undo(), os.RemoveAll(p.workload.notePath(resumeNoteName)))
-	err = errors.Join(err, os.RemoveAll(p.workload.notePath(refusalNoteName)), os.RemoveAll(p.workload.notePath(robustNoteName)))
+	err = errors.Join(err, p.forgetFailures(), os.RemoveAll(p.workload.notePath(robustNoteName)))
 	for _, c := range p.carriers {
 		err = errors.Join(err, c.Discard(t.Fate))
 	}

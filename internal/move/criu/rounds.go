@@ -35,8 +35,9 @@ type rounds struct {
 	finished context.Context // ends when the slow ones have too
 }
 
-// copyInRounds calls atTurn when the task is about to freeze. The rounds go on meanwhile.
-func copyInRounds(ctx context.Context, out *sender, copiers []copier, atTurn func() error) error {
+// copyInRounds calls atTurn when the task is about to freeze, and atLast when all but memory has had its last round. The rounds go
+// on meanwhile.
+func copyInRounds(ctx context.Context, out *sender, copiers []copier, atTurn, atLast func() error) error {
 	jobs, ctx := errgroup.WithContext(ctx)
 	r := new(rounds)
 	var come, finish context.CancelFunc
@@ -65,6 +66,9 @@ func copyInRounds(ctx context.Context, out *sender, copiers []copier, atTurn fun
 	}
 	come()
 	r.slow.Wait()
+	if failure == nil && ctx.Err() == nil {
+		failure = atLast()
+	}
 	finish()
 	return cmp.Or(jobs.Wait(), failure)
 }

@@ -21,8 +21,8 @@ func hasFinisher(s subject) (bool, error) {
 func addFinisher(s subject, _ bool) error { return trace.AddFinisher(s.pid) }
 
 // finishTransfers reports whether any thread of a stopped process is in the finisher.
-func finishTransfers(pid int) (bool, error) {
-	tids, err := awaitStop(pid, stopPatience)
+func finishTransfers(pid int, except ...int) (bool, error) {
+	tids, err := awaitStop(pid, stopPatience, except...)
 	if err != nil {
 		return false, err
 	}
@@ -33,7 +33,7 @@ func finishTransfers(pid int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	_, err = awaitStop(pid, stopPatience)
+	_, err = awaitStop(pid, stopPatience, except...)
 	return slices.Contains(needs, true), err
 }
 
@@ -43,7 +43,7 @@ func (b *brake) finishTransfers(root int) {
 	// Ignore errors: the task must be continued in any case.
 	_ = eachProcess(root, func(pid int, s status) error {
 		if n := b.noted(pid); n != nil && n.Running && n.Trap == nil && s.stopped {
-			_, _ = finishTransfers(pid)
+			_, _ = finishTransfers(pid, trace.DiskSleepers(pid)...)
 		}
 		return nil
 	})

@@ -20,7 +20,7 @@ func TestAWriteIsFinishedThoughItsMoverDiedJustAfterTheStop(t *testing.T) {
 	begun := must(output.Read(make([]byte, 1)))
 
 	notes := filepath.Join(t.TempDir(), "brake")
-	must(0, (&brake{path: notes}).stopOne(printer.Process.Pid, false))
+	must(0, (&brake{path: notes}).stopOne(Tree{}, printer.Process.Pid, false))
 	next := &brake{path: notes}
 	must(0, next.load())
 	next.mend(t.Context(), printer.Process.Pid)

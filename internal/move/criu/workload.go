@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/runtime/wrapper"
 	"perch.example/perch/mover"
 )
@@ -27,6 +28,9 @@ type Tree struct {
 	oldTarget bool
 	// brake holds it in the freeze.
 	brake *brake
+	// parking has threads for its brake to take over, and aborted is closed if the move ends meanwhile. Either may be nil.
+	parking *trace.Parking
+	aborted <-chan struct{}
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
 	// watches are those on files that it had as its move began.

@@ -70,17 +70,27 @@ func clockOffsets(pid int) (Clocks, error) {
 	return Clocks{Monotonic: time.Duration(monotonic.Nano()), Boot: time.Duration(boot.Nano())}, err
 }
 
-// longestDelay bounds the harm of hosts whose times of day disagree.
-const longestDelay = 10 * time.Second
+// readWithTimeOfDay repeats a reading that a pause of this thread has parted from the time of day, since the standby's clocks
+// would be out by that pause.
+func readWithTimeOfDay(read func() (Clocks, error)) (Clocks, time.Time, error) {
+	const tries, prompt = 10, 10 * time.Millisecond
+	for try := 1; ; try++ {
+		began := time.Now()
+		c, err := read()
+		if err != nil || try == tries || time.Since(began) < prompt {
+			return c, began, err
+		}
+	}
+}
 
 // ClockOffsets returns those of a time namespace with the source's clocks, as the file timens_offsets takes them. It is for
-// a [Launcher]. The time of day tells how long ago the clocks were read.
+// a [Launcher]. The time of day tells how long ago the clocks were read, which may be minutes if the target is slow to store files.
 func (id Identity) ClockOffsets() (string, error) {
-	host, err := hostClocks()
+	host, now, err := readWithTimeOfDay(hostClocks)
 	if err != nil {
 		return "", err
 	}
-	delay := min(max(time.Since(id.ReadAt), 0), longestDelay)
+	delay := max(now.Sub(id.ReadAt), 0)
 	c := Clocks{Monotonic: id.Clocks.Monotonic + delay, Boot: id.Clocks.Boot + delay}
 	monotonic, boot := unix.NsecToTimespec(int64(c.Monotonic-host.Monotonic)), unix.NsecToTimespec(int64(c.Boot-host.Boot))
 	return fmt.Sprintf("monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boot.Sec, boot.Nsec), nil

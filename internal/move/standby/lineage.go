@@ -188,6 +188,7 @@ type lineage struct {
 	holds  map[int]*hold
 	// clockCode is the first process's vDSO. Every other's is as long.
 	clockCode trace.Code
+	parking   *trace.Parking
 }
 
 // A hold is the thread that stops a process.
@@ -273,7 +274,7 @@ func (l *lineage) examine(v *visit) (err error) {
 	case !v.stops:
 		err = v.readKin(l.engine)
 	case v.parent == nil:
-		err = v.hold.stop(v.pid, l.clockCode)
+		err = v.hold.stop(v.pid, l.parking, l.clockCode)
 	default:
 		err = l.stopChild(v)
 	}
@@ -316,7 +317,7 @@ func (l *lineage) stopChild(v *visit) error {
 		case v.kin.isSteady():
 			stoppedIn = v.kin.Run
 			began := time.Now()
-			err := v.hold.stop(v.pid, trace.Code{Start: v.kin.VDSO, End: v.kin.VDSO + l.clockCode.End - l.clockCode.Start})
+			err := v.hold.stop(v.pid, l.parking, trace.Code{Start: v.kin.VDSO, End: v.kin.VDSO + l.clockCode.End - l.clockCode.Start})
 			if err == nil {
 				deadline = deadline.Add(time.Since(began)) // A stop has its own bound, and one that was slow still counts.
 				continue
@@ -332,12 +333,17 @@ func (l *lineage) stopChild(v *visit) error {
 }
 
 // stop does nothing to a process that is stopped.
-func (h *hold) stop(pid int, clockCode trace.Code) error {
+func (h *hold) stop(pid int, parking *trace.Parking, clockCode trace.Code) error {
 	if h.stopped != nil {
 		return nil
 	}
+	parked := parking.Take(pid)
+	if parked != nil { // Only their own tracer can keep them from running.
+		h.end()
+		h.tracer = startTracerOn(parked.Run)
+	}
 	err := h.do(func() (err error) {
-		h.stopped, err = trace.Freeze(pid, clockCode, h.threads...)
+		h.stopped, err = trace.Freeze(pid, parked, clockCode, h.threads...)
 		return err
 	})
 	if err != nil {

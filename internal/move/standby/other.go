@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/trace"
 )
 
 // This file lets callers build for other processors. Open fails there, so nothing else in it is ever called.
@@ -31,6 +32,7 @@ type (
 		StreamsContents  bool
 		BeforeRepair     func() error
 		AwaitMemory      func() error
+		Parking          *trace.Parking
 	}
 	TargetOptions struct {
 		Launch     func(Identity) (int, error)

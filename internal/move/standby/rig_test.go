@@ -115,7 +115,7 @@ func startUnder(t testing.TB, runtime func(*syscall.ProcAttr), words ...string) 
 	defer null.Close()
 	defer log.Close()
 	check(k.host.inside(func() (err error) {
-		check(Identity{Clocks: Clocks{Monotonic: 1000 * time.Hour, Boot: 2000 * time.Hour}}.UnshareClocks())
+		check(Identity{Clocks: Clocks{Monotonic: 1000 * time.Hour, Boot: 2000 * time.Hour}, ReadAt: time.Now()}.UnshareClocks())
 		how := &syscall.ProcAttr{
 			Dir: k.dir, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWIPC},
 		}

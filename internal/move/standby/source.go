@@ -55,6 +55,8 @@ type SourceOptions struct {
 	BeforeRepair func() error
 	// AwaitMemory, unless it is nil, returns once the caller has made its last change to the frozen task's memory.
 	AwaitMemory func() error
+	// Parking, unless it is nil, may have threads that the stop is to take over.
+	Parking *trace.Parking
 }
 
 func (o *SourceOptions) awaitMemory() error {

@@ -104,7 +104,7 @@ func (e *Engine) Check(pid int, options SourceOptions) error {
 
 func (e *Engine) newSourceTree(pid int, to io.Writer, options SourceOptions) *SourceTree {
 	return &SourceTree{
-		engine: e, options: options, lineage: lineage{engine: e, root: pid, holds: map[int]*hold{}}, link: &outlet{to: to},
+		engine: e, options: options, lineage: lineage{engine: e, root: pid, holds: map[int]*hold{}, parking: options.Parking}, link: &outlet{to: to},
 		failingSince: map[processKey]time.Time{}, looks: make(chan struct{}, mostAtOnce), shared: map[sharedObject]*precopy.SharedPages{},
 	}
 }
@@ -119,11 +119,11 @@ func (tree *SourceTree) begin() error {
 	if err := tree.root.open(); err != nil {
 		return err
 	}
-	p := preface{Format: format, Kinds: kindNames(), Identity: Identity{Program: tree.root.program, PID: first.id(), ReadAt: time.Now()}, VDSO: tree.root.vdso}
+	p := preface{Format: format, Kinds: kindNames(), Identity: Identity{Program: tree.root.program, PID: first.id()}, VDSO: tree.root.vdso}
 	p.Origin = tree.root.origin()
 	tree.lineage.clockCode = p.VDSO.Tasks.code()
 	var err error
-	if p.Clocks, err = readClocks(first.pid); err != nil {
+	if p.Clocks, p.ReadAt, err = readWithTimeOfDay(func() (Clocks, error) { return readClocks(first.pid) }); err != nil {
 		return err
 	}
 	return tree.root.putNow(p)

@@ -12,11 +12,14 @@ type tracer struct {
 	ended   chan struct{}
 }
 
-func startTracer() *tracer {
+func startTracer() *tracer { return startTracerOn(spare.Thread) }
+
+// startTracerOn takes what runs a function on a thread, and then ends that thread.
+func startTracerOn(onThread func(func() error) error) *tracer {
 	t := &tracer{work: make(chan func() error, 1), results: make(chan error, 1), ended: make(chan struct{})}
 	go func() {
 		defer close(t.ended)
-		_ = spare.Thread(func() error { // It cannot fail.
+		_ = onThread(func() error { // It cannot fail.
 			for f := range t.work {
 				t.results <- f()
 			}
