@@ -136,8 +136,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.Routes().HearRouters(hello)
 	} else {
 		a.Path.Receive(now, from, m)
-		a.Keeper.Receive(now, from, m)
 	}
+	a.Keeper.Receive(now, from, m)
 }
 
 // Tick implements wire.Node.

@@ -70,6 +70,7 @@ type rigHost struct {
 	journal *rigJournal
 	guests  map[addr.ID]*rigGuest
 	lag     time.Duration // behind its input
+	adopted func(*Port)   // if set, is told of each task that a recovered agent adopts
 }
 
 // rigGuest's state is everything that it has been sent.

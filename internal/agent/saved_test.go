@@ -62,6 +62,9 @@ func (h *rigHost) Adopt(_ time.Time, port *Port, _ string, _ bool) (Guest, error
 		return nil, errors.New("gone")
 	}
 	g.port = port
+	if h.adopted != nil {
+		h.adopted(port)
+	}
 	return g, nil
 }
 

@@ -26,8 +26,8 @@
 //
 //   - a step fails at either host. The caller gets that step's error.
 //   - the move is cancelled, or its freeze reaches a limit that its caller or its task has set.
-//   - the target says nothing for 500 ms. The time counts only while the source is reading its socket, so a flooded
-//     host can still be drained.
+//   - the target says nothing for 500 ms, or before the freeze for as long as the copy has taken, up to 10 s. The time
+//     counts only while the source is reading its socket, so a flooded host can still be drained.
 //   - neither host makes progress for 30 s. State that is written, sent or read is progress, so a state has no limit
 //     on size or time.
 //

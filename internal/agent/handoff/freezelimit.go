@@ -72,7 +72,8 @@ func (k *Keeper) settleFreeze(now time.Time, mv *move) {
 
 // thawing reports whether a task that has been kept is about to run again, and so its freeze is not yet known.
 func (mv *move) thawing() bool {
-	return mv.task != nil && (mv.task.state == resuming || mv.task.state == freezing && mv.out.limit.timer.Pending())
+	return mv.task != nil && (mv.task.state == resuming || mv.task.state == frozen && mv.task.awaitsStore ||
+		mv.task.state == freezing && mv.out.limit.timer.Pending())
 }
 
 // endFreeze counts a source's freeze, once.

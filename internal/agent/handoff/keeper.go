@@ -91,6 +91,8 @@ type Keeper struct {
 	reporter reporter
 	count    *count // nil outside a census
 
+	storeQuestion timer.Timer // pending while a task awaits the store
+
 	checkpoints map[addr.ID]*checkpoint
 	peerings    peering.Set
 
@@ -113,6 +115,7 @@ func New(cfg Config) *Keeper {
 	k.intake.clearing.timer.Fire = func(now time.Time) { k.endIntakeClearing(now, k.intake.clearing.move) }
 	k.link.clearing.timer.Fire = func(time.Time) { k.endClearing(k.link.clearing.move) }
 	k.room.poll.Fire = k.measure
+	k.storeQuestion.Fire = k.askStore
 	k.assessor, _ = cfg.Runtime.(Assessor)
 	return k
 }
@@ -133,6 +136,8 @@ func (k *Keeper) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		k.receiveOrders(now, from, m)
 	case *wire.Account:
 		k.receiveAccount(now, m)
+	case *wire.Hello:
+		k.receiveHello(now, m)
 	}
 }
 

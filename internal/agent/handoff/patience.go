@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"time"
 
 	"perch.example/perch/internal/base/timer"
@@ -11,6 +12,8 @@ import (
 const (
 	// targetPatience is how long a source listens to a silent target before it keeps the task.
 	targetPatience = 500 * time.Millisecond
+	// While the task runs, it listens for as long as the copy ahead has taken, which an abort would throw away, up to longestSilence.
+	longestSilence = 10 * time.Second
 
 	// StepPatience is how long a move may make no progress at either host before its source keeps the task.
 	StepPatience  = 30 * time.Second
@@ -44,7 +47,17 @@ func (k *Keeper) outOfPatience(now time.Time, mv *move) bool {
 		k.handoff = wire.Handoff{Move: mv.id, Step: wire.StepPrepare, Serial: p.round}
 		k.cfg.Sender.Send(k.cfg.Self, &k.handoff)
 	}
-	return p.silence >= targetPatience || now.Sub(p.heard) >= StepPatience
+	return p.silence >= mv.silenceLimit() || now.Sub(p.heard) >= StepPatience
+}
+
+// silenceLimit returns for how long the target may be silent.
+func (mv *move) silenceLimit() time.Duration {
+	out := mv.out
+	if mv.phase >= copying || out.copyBegan.IsZero() {
+		return targetPatience
+	}
+	copied := cmp.Or(out.copyEnded, out.patience.heard).Sub(out.copyBegan)
+	return min(max(copied, targetPatience), longestSilence)
 }
 
 // stall finds a move that has stopped getting on. A runtime that writes, reads or calls Port.Progress, at either host,

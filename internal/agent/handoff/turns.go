@@ -133,6 +133,7 @@ func (q *turns) finish(now time.Time, mv *move) {
 // queue freezes a move's task in its turn.
 func (k *Keeper) queue(now time.Time, mv *move) {
 	mv.enter(queued)
+	mv.out.copyEnded = now
 	k.timers.Stop(&mv.out.stall.timer)
 	if mv.out.preparation != nil {
 		k.turns.preparing.Finish(now, mv.out.preparation, 0)
@@ -175,6 +176,7 @@ func (k *Keeper) returnTargetsTurn(mv *move) {
 // awaitTargetsTurn leaves this host's turn to other moves.
 func (k *Keeper) awaitTargetsTurn(now time.Time, mv *move) {
 	mv.enter(deferred)
+	mv.out.wishedAt = now
 	if q := &k.turns; mv.out.job != nil {
 		q.limiter.Undo(now, mv.out.job)
 		mv.out.job, q.given = nil, q.given.Add(-q.spacing.gap)

@@ -51,6 +51,8 @@ type ending struct {
 	Moved bool `json:"moved,omitempty"`
 	// Revived is the epoch under which the copy is about to run again, or zero.
 	Revived uint32 `json:"revived,omitempty"`
+	// FrozenAt is when the freeze began here, by sinceBoot, or zero.
+	FrozenAt time.Duration `json:"frozenAt,omitempty"`
 	// Spontaneous says that no step began: the task was deleted or fenced.
 	Spontaneous bool `json:"-"`
 

@@ -267,7 +267,13 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpst
 	}
 	e := g.ending
 	e.Task.Untouched = false
-	if err := run(ctx, e, g.runtime.cfg.Mover.Checkpoint, io.Writer(chunkWriter{w})); err != nil {
+	awaitNote := g.noteFreeze()
+	if e.Task.Cold { // The next process must know that the copy may have ended.
+		awaitNote()
+	}
+	err := run(ctx, e, g.runtime.cfg.Mover.Checkpoint, io.Writer(chunkWriter{w}))
+	awaitNote()
+	if err != nil {
 		if ctx.Err() != nil || errors.Is(err, mover.ErrUnreachable) {
 			return err
 		}
@@ -427,7 +433,10 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 		return err
 	}
 	e.Task.Untouched = false
-	if err := run(ctx, e, g.runtime.cfg.Mover.Restore, io.Reader(state)); err != nil {
+	awaitNote := g.noteFreeze()
+	err := run(ctx, e, g.runtime.cfg.Mover.Restore, io.Reader(state))
+	awaitNote()
+	if err != nil {
 		return err
 	}
 	stamp.At("agent: restored")

@@ -227,7 +227,7 @@ func (r *Runtime) Create(_ time.Time, port *agent.Port, kind, args []byte) (agen
 }
 
 // Adopt implements agent.Adopter.
-func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving bool) (agent.Guest, error) {
+func (r *Runtime) Adopt(now time.Time, port *agent.Port, kind string, arriving bool) (agent.Guest, error) {
 	g, id := r.newGuest(port), port.ID()
 	if kind == wire.MachineKind {
 		r.machineAddress, g.isMachine = g, true
@@ -237,6 +237,7 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 	if e := r.inheritEnding(id, port.Epoch()); e != nil {
 		g.left, g.revived = e.Moved, e.Epoch != port.Epoch()
 		g.setEnding(e)
+		g.recallFreeze(now)
 		g.peer, g.way, g.unclaimed = e.Task.Peer, carried, false
 		return g, nil
 	}
