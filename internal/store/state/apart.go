@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -20,7 +19,7 @@ const (
 )
 
 // spreadGroups is the section that holds each group's tasks, by the group's name with its tenant. Each list is sorted,
-// and is replaced and never changed, so snapshots share them.
+// and only ever replaced or added to at its end, so snapshots share them.
 type spreadGroups map[string][]addr.ID
 
 func freezeSpreadGroups(m *Machine) section { return new(maps.Clone(m.spreadGroups)) }
@@ -65,8 +64,12 @@ func (m *Machine) setSpreadGroup(task addr.ID, name string) {
 	if name != "" {
 		m.sum += hash(m, uint64(task), new(name), text)
 		m.spreadGroupOf[task] = name
-		at, _ := slices.BinarySearch(m.spreadGroups[name], task)
-		m.spreadGroups[name] = slices.Insert(slices.Clip(m.spreadGroups[name]), at, task)
+		tasks := m.spreadGroups[name]
+		at, _ := slices.BinarySearch(tasks, task)
+		if at < len(tasks) { // A new task goes at the end, which no snapshot reads, and so costs no copy.
+			tasks = slices.Clip(tasks)
+		}
+		m.spreadGroups[name] = slices.Insert(tasks, at, task)
 	}
 }
 
@@ -136,6 +139,8 @@ type crowd struct {
 	racks map[string]uint32
 	// shunsSuspects ranks a host's failures and silence above the group. Stored entries from before edition 6 do not.
 	shunsSuspects bool
+	// hasEveryRack spares a search of the whole fleet for another.
+	hasEveryRack bool
 }
 
 func (c crowd) add(h *Host) {
@@ -150,7 +155,7 @@ func (m *Machine) crowdOf(group string, except addr.ID, emptied func(*Host) bool
 	if group == "" {
 		return crowd{}
 	}
-	c := crowd{make(map[HostID]uint32), make(map[string]uint32), m.edition >= edition6}
+	c := crowd{hosts: make(map[HostID]uint32), racks: make(map[string]uint32), shunsSuspects: m.edition >= edition6}
 	for _, task := range m.spreadGroups[group] {
 		if task == except {
 			continue
@@ -162,7 +167,18 @@ func (m *Machine) crowdOf(group string, except addr.ID, emptied func(*Host) bool
 			}
 		}
 	}
+	c.hasEveryRack = !m.hasRackWithout(c)
 	return c
+}
+
+// hasRackWithout reports whether any active host is in a rack that has no task of a crowd's, or in none.
+func (m *Machine) hasRackWithout(c crowd) bool {
+	for rack, hosts := range m.racks {
+		if c.racks[rack] == 0 && slices.ContainsFunc(hosts, (*Host).active) {
+			return true
+		}
+	}
+	return false
 }
 
 // crowdFor returns what a task is to be kept apart from. That is nothing if its caller has named a host.
@@ -196,7 +212,7 @@ func (c crowd) keepApart(search func(apart func(*Host) bool) (*Host, Outcome)) (
 // tiers returns the sets of hosts that are better than just any, best first.
 func (c crowd) tiers() []func(*Host) bool {
 	var tiers []func(*Host) bool
-	if len(c.racks) > 0 {
+	if len(c.racks) > 0 && !c.hasEveryRack {
 		tiers = append(tiers, func(h *Host) bool { return c.racks[h.Rack] == 0 && c.hosts[h.ID] == 0 && !h.Suspect })
 	}
 	counts := slices.Compact(slices.Sorted(maps.Values(c.hosts)))
@@ -219,18 +235,6 @@ func (m *Machine) placeApart(c crowd, name string, w wish) (*Host, Outcome) {
 		w.except = func(h *Host) bool { return !apart(h) }
 		return m.place(name, w)
 	})
-}
-
-// createApart creates the tasks of a Group one at a time, which has been found to have a place.
-func (m *Machine) createApart(g Group, o *Outcome) {
-	c := m.crowdOf(g.spreadName(), 0, m.beingEmptied)
-	for range g.Count {
-		best, _ := m.placeApart(c, "", wish{kind: g.Kind, rack: g.Rack}) // Only a backlog of orders can make that fail.
-		h := cmp.Or(best, (*m.pool(g.Kind, g.Rack))[0].host)
-		c.add(h)
-		o.Task = cmp.Or(o.Task, m.create(h, g, 1))
-		o.Placements = append(o.Placements, h.placement(1))
-	}
 }
 
 // joining counts the new tasks of each spread group. It returns nil if they have none.

@@ -95,6 +95,9 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 	if refusal, ok := m.mayJoin(op.joining()); !ok {
 		return refusal
 	}
+	if refusal, ok := m.mayReadCrowds(op); !ok {
+		return refusal
+	}
 	for _, g := range op.Groups {
 		if h, refusal := g.place(m); h == nil {
 			return refusal
@@ -103,10 +106,11 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 		}
 	}
 	o := Outcome{Status: Committed}
-	for _, g := range op.Groups {
-		o.Count += g.Count
-		if g.Host == "" && g.SpreadGroup != "" {
-			m.createApart(g, &o)
+	for batch := range op.batches() {
+		o.Count += uint32(countOf(batch))
+		g := batch[0]
+		if g.isKeptApart() {
+			m.createApart(batch, &o)
 			continue
 		}
 		var shares []Placement
