@@ -91,3 +91,21 @@ func TestADrainNamesEachTaskThatPassesItsGreatestStall(t *testing.T) {
 		s.expect(freezes().OverLimit == 3 && freezes().Longest >= 400*ms, "in the end: %+v", freezes())
 	})
 }
+
+func TestADrainThatAllowsColdMovesLiftsTheDefaultOnlyForTasksThatCanGoCold(t *testing.T) {
+	direct(t, small, func(s stage) {
+		const willing, forbidding = 1, 2
+		s.measure(func(id addr.ID) wire.Assessment {
+			return foretold(3*time.Second, 0, map[addr.ID]wire.ColdPolicy{willing: wire.ColdIfAsked, forbidding: wire.ColdForbidden}[id])(id)
+		}, 9, 9, 9, 9)
+		tasks := s.startMany(s.a, 2)
+		d := s.drainA(state.StartDrain{AllowCold: true})
+		s.waitsFor(d, driver.UnmovableTask, "may for 2s")
+		s.run(time.Second)
+		s.expect(tasks[willing-1].host() != s.a && tasks[forbidding-1].host() == s.a, "the wrong tasks have moved")
+
+		// It would end with its host.
+		s.commits(s.ask(s.scheduler, &state.UpdateDrain{ID: d.id, Deadline: new(time.Hour)}, forever))
+		s.drained(d, state.Committed)
+	})
+}

@@ -12,6 +12,9 @@ const (
 	DefaultMaxStall = 2 * time.Second
 	// NoMaxStall is the greatest limit, which stands for none.
 	NoMaxStall = 24 * time.Hour
+	// NoMaxStallIfCold stands for none if the task can move cold, and otherwise for the default. A caller's limit is whole
+	// milliseconds, so none is this.
+	NoMaxStallIfCold = NoMaxStall - 1
 	// PerhapsFrozen is the MoveReport.Frozen of a target that was ready for the freeze, and has seen nothing of it.
 	PerhapsFrozen = time.Nanosecond
 )
@@ -44,6 +47,9 @@ const (
 
 // StallLimit returns the lesser of the task's own limit and its caller's. It is zero if neither has set one.
 func (a *Assessment) StallLimit(asked time.Duration) time.Duration {
+	if asked == NoMaxStallIfCold && !a.Cold.Possible() {
+		asked = 0
+	}
 	return min(cmp.Or(asked, a.MaxStall), cmp.Or(a.MaxStall, asked))
 }
 

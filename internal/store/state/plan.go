@@ -376,7 +376,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	if refusal, overruled := op.overruled(m, d); overruled {
 		return refusal
 	}
-	stallLimit := d.StallLimit()
+	stallLimit := m.ownStallLimit(d)
 	d.MaxStall = *cmp.Or(op.MaxStall, &d.MaxStall)
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
@@ -396,7 +396,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 		m.setTask(d, DrainTask{Step: s, Planned: true})
 		changed = append(changed, s.Task)
 	}
-	if op.Resume || m.edition >= edition5 && d.StallLimit() != stallLimit {
+	if op.Resume || m.edition >= edition5 && m.ownStallLimit(d) != stallLimit {
 		for _, t := range slices.Collect(d.Tasks()) {
 			m.setTask(d, DrainTask{Step: t.Step, Planned: t.Planned})
 		}

@@ -20,13 +20,16 @@ func checkMaxStall(limit time.Duration) error {
 	return nil
 }
 
-// StallLimit returns the limit that the drain asks of its live moves, or zero for the default. A drain that allows cold
-// moves has no default, or it would take a task's memory to spare it a stall.
-func (d *Drain) StallLimit() time.Duration {
-	if d.MaxStall == 0 && d.AllowsCold() {
+// ownStallLimit returns the limit that a drain asks of its live moves, or zero for the default. A task that may go cold has no
+// default, or it would lose its memory to be spared a stall. Under a deadline no task has, or it would end with its host.
+func (m *Machine) ownStallLimit(d *Drain) time.Duration {
+	switch {
+	case d.MaxStall != 0 || !d.AllowsCold():
+		return d.MaxStall
+	case d.hasDeadline() || m.edition < edition6:
 		return wire.NoMaxStall
 	}
-	return d.MaxStall
+	return wire.NoMaxStallIfCold
 }
 
 // stallLimitOff returns the least limit that the drains of a host have set, or zero.
@@ -43,16 +46,16 @@ func (m *Machine) stallLimitOff(h *Host) (least time.Duration) {
 // stallLimitOf returns the limit of a drain's own live move off a host. If the drain has set none, that of another holds.
 func (m *Machine) stallLimitOf(d *Drain, from *Host) time.Duration {
 	if m.edition < edition6 {
-		return d.StallLimit()
+		return m.ownStallLimit(d)
 	}
-	return cmp.Or(d.MaxStall, m.stallLimitOff(from), d.StallLimit())
+	return cmp.Or(d.MaxStall, m.stallLimitOff(from), m.ownStallLimit(d))
 }
 
 // overLimit reports whether a live move has frozen its task for longer than its caller's limit, or else the default.
 // Only the source knows a task's own limit, and aborts the move at that.
 func (mv *Move) overLimit(e ending) bool {
 	limit := mv.MaxStall
-	if limit == wire.NoMaxStall {
+	if limit == wire.NoMaxStall || limit == wire.NoMaxStallIfCold {
 		limit = 0 // Such a stall was allowed, but is still worth naming.
 	}
 	return !mv.Cold() && (e.Cause == Stalled || e.Frozen > cmp.Or(limit, wire.DefaultMaxStall))
