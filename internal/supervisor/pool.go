@@ -114,10 +114,10 @@ func (p *pool) assign(ctx context.Context, why purpose, spec moverSpec, supervis
 		if err := unixmsg.Send(m.line, moverStart{Kind: spec.Kind, IsExpendable: why != toFinish}); err != nil {
 			return errors.Join(err, m.line.Close())
 		}
+		noteMover(spec.Socket, m.process.Pid)
 		if err := unixmsg.Send(m.line, spec, listener); err != nil {
 			return errors.Join(err, m.line.Close())
 		}
-		go killUnlessClaimed(spec.Socket, m.process)
 	}
 	p.follow(m, spec.Task, finished)
 	return nil
@@ -173,6 +173,7 @@ func (m *moverProcess) reassign(spec moverSpec, listener *os.File) (err error) {
 	if err := m.line.SetDeadline(time.Now().Add(takeTimeout)); err != nil {
 		return err
 	}
+	noteMover(spec.Socket, m.process.Pid)
 	if err := unixmsg.Send(m.line, spec, listener, mounts); err != nil {
 		return err
 	}

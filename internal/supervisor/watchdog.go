@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -69,40 +70,66 @@ func killMover(socket string) {
 		return
 	}
 	defer func() { _ = conn.Close() }()
-	peer, err := peerOf(conn)
-	if err != nil {
-		return
-	}
-	process, err := os.FindProcess(int(peer.Pid))
-	if err != nil {
+	process := moverAt(socket, conn)
+	if process == nil {
 		return
 	}
 	defer func() { _ = process.Release() }()
-	if isMover(process.Pid) {
-		_ = process.Kill() // It may have just ended.
-		_ = conn.SetReadDeadline(time.Now().Add(pingInterval))
-		_, _ = conn.Read(make([]byte, 1)) // which ends as its socket closes, so that the next step finds it dead
-	}
+	_ = process.Kill() // It may have just ended.
+	_ = conn.SetReadDeadline(time.Now().Add(pingInterval))
+	_, _ = conn.Read(make([]byte, 1)) // which ends as its socket closes, so that the next step finds it dead
 }
 
-// killUnlessClaimed watches a new mover until it has claimed its listener, since killMover cannot find it before then.
-func killUnlessClaimed(socket string, started *os.Process) {
-	for range maxSilence {
-		if time.Sleep(pingInterval); !isOwnListener(socket) {
-			return
+// moverAt returns the one that a connection to a socket leads to, or nil. Until a mover has claimed its listener, the peer is the
+// agent that made the socket, and only the note tells.
+func moverAt(socket string, conn *net.UnixConn) *os.Process {
+	if peer, err := peerOf(conn); err == nil {
+		if process := findProcess(int(peer.Pid), isMover); process != nil {
+			return process
 		}
 	}
-	_ = started.Kill() // It may have just ended.
+	note := make([]byte, 64)
+	n, err := unix.Getxattr(socket, moverAttribute, note)
+	if err != nil || n == 0 { // Release 0.7 made the socket, or it is a supervisor's.
+		return nil
+	}
+	var pid int
+	_, _ = fmt.Sscan(string(note[:n]), &pid) // Zero is no process.
+	return findProcess(pid, func(pid int) bool { return identityOf(pid) == string(note[:n]) })
 }
 
-func isOwnListener(socket string) bool {
-	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: socket})
+// findProcess asks isIt only once it holds the process, whose id might otherwise pass to another.
+func findProcess(pid int, isIt func(pid int) bool) *os.Process {
+	process, err := os.FindProcess(pid)
 	if err != nil {
-		return false
+		return nil
 	}
-	defer func() { _ = conn.Close() }()
-	peer, err := peerOf(conn)
-	return err == nil && int(peer.Pid) == os.Getpid()
+	if !isIt(pid) {
+		_ = process.Release() // It only closes a descriptor.
+		return nil
+	}
+	return process
+}
+
+// moverAttribute is the extended attribute of a socket that names the mover which was given its listener. It outlasts the agent.
+const moverAttribute = "trusted.perch.mover"
+
+// noteMover comes before a mover is given a listener. After a failure, the mover is found only once it has claimed that.
+func noteMover(socket string, pid int) {
+	_ = unix.Setxattr(socket, moverAttribute, []byte(identityOf(pid)), 0)
+}
+
+// identityOf tells a process from every other that has had its id. It is empty if there is none.
+func identityOf(pid int) string {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(pid, stat.Starttime)
 }
 
 func isMover(pid int) bool {

@@ -1,12 +1,16 @@
 package supervisor
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 )
 
 func TestAMoverThatNeverClaimsItsListenerIsKilled(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the note needs root")
+	}
 	t.Parallel()
 	socket := filepath.Join(t.TempDir(), "s")
 	listener, err := listen(socket, "unixpacket")
@@ -18,7 +22,8 @@ func TestAMoverThatNeverClaimsItsListenerIsKilled(t *testing.T) {
 	if err := hung.Start(); err != nil {
 		t.Fatal(err)
 	}
-	killUnlessClaimed(socket, hung.Process)
+	noteMover(socket, hung.Process.Pid)
+	killMover(socket) // which needs nothing that only this agent knows
 	if err := hung.Wait(); err == nil {
 		t.Error("it was left to end by itself")
 	}
