@@ -272,6 +272,9 @@ func (s *steps) newPipeline(recipe *Recipe) (*criu.Pipeline, error) {
 		}
 		p := &program{Program: criu.NewProgram(s.link, scratchDir(s.Task)), link: s.link, recipe: recipe}
 		workload, task.Recorder, p.Own = p, recorder, recorder.Own
+		if recipe != nil {
+			task.StartDir = string(recipe.Dir)
+		}
 	}
 	carrier := criu.CarryFiles(func() (_ files.Task, err error) {
 		task.Cold = s.cold

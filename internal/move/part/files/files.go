@@ -70,6 +70,8 @@ type Task struct {
 	Pause func() []int
 	// Cold says that all will have ended by the last round.
 	Cold bool
+	// StartDir is the directory in which a program that moves cold starts afresh. It may be empty.
+	StartDir string
 }
 
 // A Size is the room that files take.

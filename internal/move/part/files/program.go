@@ -193,6 +193,9 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		for dir := range h.settings {
 			h.add(dir, ".", read)
 		}
+		if dir := p.task.StartDir; dir != "" {
+			h.add(dir, ".", read)
+		}
 	}
 	for _, dir := range slices.Sorted(slices.Values(append(h.changedDirs(), p.own...))) { // outer ones first
 		if absorbed(dir) {

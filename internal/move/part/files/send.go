@@ -391,12 +391,13 @@ func (p *pass) makeOffer(c *channel) (err error) {
 	return nil
 }
 
-// refuse leaves a failure in the machine's files to the target, where it does not count if they are shared.
+// refuse leaves a failure in the machine's files to the target, where it does not count if they are shared. A failure of this
+// machine's own disk is the source's, since no other target would do better.
 func (p *pass) refuse(c *channel, err error) error {
 	if err := cmp.Or(context.Cause(p.ctx), p.out.err); err != nil {
 		return err
 	}
-	if err == nil || c.flags.has(flagPrivate) {
+	if err == nil || c.flags.has(flagPrivate) || c.offer.remote == "" && isDiskFailure(err) {
 		return err
 	}
 	o, ok := errors.AsType[*Obstacle](err)
@@ -406,6 +407,11 @@ func (p *pass) refuse(c *channel, err error) error {
 	p.put(c, message{op: opRefuse, other: o.Reason, names: []string{o.Remedy}})
 	c.silent = true
 	return nil
+}
+
+// isDiskFailure reports whether an error says that a device has failed, or that its file system is damaged.
+func isDiskFailure(err error) bool {
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EUCLEAN) || errors.Is(err, unix.EBADMSG)
 }
 
 // list returns what is to be mirrored of a region.
