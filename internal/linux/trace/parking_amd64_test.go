@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -55,9 +57,9 @@ func startSaver(t *testing.T) *saver {
 	})
 	s.answers()
 	go func() { // A splice holds the pipe's lock while it waits for the socket.
-		for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
-			_, err = unix.Splice(pair[1], nil, pipe[1], nil, 1, 0)
-		}
+		runtime.LockOSThread() // A signal would free the lock, so this thread takes none, and ends with the splice.
+		must(0, unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{math.MaxUint64}}, nil))
+		_, _ = unix.Splice(pair[1], nil, pipe[1], nil, 1, 0)
 	}()
 	eventually(t, "a thread is in its slow call", func() bool {
 		for _, s.thread = range DiskSleepers(s.pid) {

@@ -2,9 +2,11 @@ package criu
 
 import (
 	"errors"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,9 +24,9 @@ func lockPipe(t *testing.T, pipe *os.File) {
 	t.Cleanup(func() { _ = unix.Close(pair[0]) })
 	go func() {
 		defer func() { _, _ = unix.Close(pair[1]), pipe.Close() }()
-		for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
-			_, err = unix.Splice(pair[1], nil, int(pipe.Fd()), nil, 1, 0)
-		}
+		runtime.LockOSThread() // A signal would free the lock, so this thread takes none, and ends with the splice.
+		must(0, unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{math.MaxUint64}}, nil))
+		_, _ = unix.Splice(pair[1], nil, int(pipe.Fd()), nil, 1, 0)
 	}()
 }
 
