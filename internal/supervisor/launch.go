@@ -89,7 +89,7 @@ func (s spec) command() (*exec.Cmd, error) {
 		return cmd, nil
 	}
 	if s.Kind == programKind {
-		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWPID | syscall.CLONE_NEWIPC
+		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWPID | syscall.CLONE_NEWIPC | syscall.CLONE_NEWUTS
 	}
 	// The sockets are made here, so they take calls before the supervisor has begun.
 	link, err := listen(linkPath(s.Task), "unix")

@@ -27,6 +27,13 @@ func (p *program) Assess(_ context.Context, _ []criu.Tree, report *mover.Report)
 
 // Describe adds the recipe in every move, since a later one may be cold.
 func (p *program) Describe(ctx context.Context, t mover.Task) (any, error) {
+	if p.recipe != nil {
+		names, err := readHostNames()
+		if err != nil {
+			return nil, fmt.Errorf("read the program's host name: %w", err)
+		}
+		p.recipe.Host = names
+	}
 	description := map[string]any{"recipe": p.recipe}
 	if t.Cold {
 		return description, nil

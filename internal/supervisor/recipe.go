@@ -36,6 +36,8 @@ type Recipe struct {
 	User   *User                               `json:"user,omitempty"`
 	Umask  int                                 `json:"umask"`
 	Limits [unix.RLIMIT_RTTIME + 1]unix.Rlimit `json:"limits"`
+	// Host is read by the source's mover at each move. Release 0.7 leaves it out.
+	Host *HostNames `json:"host,omitempty"`
 }
 
 // startFirst starts the program for `perch run`, and notes its recipe.

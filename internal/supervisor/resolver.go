@@ -40,10 +40,10 @@ func mountResolver(machineDir string, cover func(map[string]string) error) error
 	} else if viaResolved.Match(nss) {
 		contents[nsswitchConf] = viaResolved.ReplaceAll(nss, []byte("${1}dns"))
 	}
-	covers := make(map[string]string)
+	covers := map[string]string{hostsFile: coverPath(machineDir, hostsFile)} // Only an arriving program may be given that file.
 	for path, content := range contents {
-		covers[path] = filepath.Join(dir, filepath.Base(path))
-		if err := errors.Join(os.WriteFile(covers[path], content, 0o600), os.Chmod(covers[path], 0o644)); err != nil { // whatever the umask
+		covers[path] = coverPath(machineDir, path)
+		if err := writeCover(covers[path], content); err != nil {
 			return err
 		}
 	}
@@ -53,6 +53,19 @@ func mountResolver(machineDir string, cover func(map[string]string) error) error
 		return nil
 	}
 	return err
+}
+
+// coverPath returns the place, in the resolver's mount, of what covers a file of /etc.
+func coverPath(machineDir, covered string) string {
+	return filepath.Join(machineDir, "etc", filepath.Base(covered))
+}
+
+// writeCover lets all read the file, whatever the umask.
+func writeCover(path string, content []byte) error {
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
 }
 
 // coverForGood covers some paths now, and again whenever one is replaced.
@@ -66,19 +79,25 @@ func coverForGood(covers map[string]string) error {
 	return err
 }
 
-// cover mounts a file or directory over each path that does not already show it.
+// cover mounts a file or directory over each path that does not already show it. The cover of /etc/hosts need not exist.
 func cover(covers map[string]string) error {
 	for path, with := range covers {
+		ours, err := os.Stat(with)
+		if path == hostsFile && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
 		shown, err := os.Stat(path)
 		if err != nil {
 			return err
 		}
-		if ours, err := os.Stat(with); err != nil {
-			return err
-		} else if !os.SameFile(shown, ours) {
-			if err := unix.Mount(with, path, "", unix.MS_BIND, ""); err != nil {
-				return fmt.Errorf("cover %s: %w", path, err)
-			}
+		if os.SameFile(shown, ours) {
+			continue
+		}
+		if err := unix.Mount(with, path, "", unix.MS_BIND, ""); err != nil {
+			return fmt.Errorf("cover %s: %w", path, err)
 		}
 	}
 	return nil

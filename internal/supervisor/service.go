@@ -187,6 +187,11 @@ func (v *service) Leave(none, *none) error {
 
 // SetRecipe says how an arriving program was started.
 func (v *service) SetRecipe(r Recipe, _ *none) error {
+	if r.Host != nil {
+		if err := r.Host.take(v.s.Task.Dir); err != nil {
+			return fmt.Errorf("give the program its host name: %w", err)
+		}
+	}
 	v.s.mu.Lock()
 	defer v.s.mu.Unlock()
 	v.s.recipe = &r
