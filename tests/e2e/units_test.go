@@ -85,3 +85,10 @@ func TestAnAgentWithNamespacesHasTheMachinesMounts(t *testing.T) {
 		}
 	}
 }
+
+// Without CAP_SYS_RESOURCE, the agent's hard limit is the highest that an arriving task can have.
+func TestAnAgentWithNamespacesMayGiveAnyLimitOnCores(t *testing.T) {
+	if text := string(must(os.ReadFile("../../packaging/systemd/namespaces.conf"))); !strings.Contains(text, "\nLimitCORE=0:infinity\n") {
+		t.Error("the drop-in leaves the unit's hard limit on cores, or lifts its soft one")
+	}
+}

@@ -51,6 +51,13 @@ func neededFeatures(trees []Tree, isDryRun bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if isDryRun { // A move sends them after the features, where 0.7 reads them.
+		limits, err := highestLimits(trees)
+		if err != nil {
+			return nil, err
+		}
+		alike = append(alike, limits.asHashes()...)
+	}
 	if len(all)+len(alike) > math.MaxUint8 {
 		return nil, errors.New("the task has too many AppArmor profiles to list")
 	}
@@ -105,7 +112,10 @@ func CheckProcessor(needs []byte) (rest []byte, err error) {
 			Remedy: "choose another target, or stop it and start it there",
 		}
 	}
-	return needs[end:], checkLikenesses(hashes)
+	if err := checkLikenesses(hashes); err != nil {
+		return needs[end:], err
+	}
+	return needs[end:], limitsAmong(hashes).check()
 }
 
 // processor is the carrier that refuses such a target before the freeze, and one that cannot give the task its limits on

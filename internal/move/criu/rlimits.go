@@ -1,8 +1,10 @@
 package criu
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -72,6 +74,48 @@ func (all hardLimits) check() error {
 		}
 	}
 	return nil
+}
+
+// limitsMark precedes the limits in a dry run's report, where they come last among the hashes of features. A target of 0.7 passes
+// over them.
+var limitsMark = hashFeature("hard limits")
+
+// asHashes packs each limit as a varint that is one greater, so that an unlimited one takes a byte.
+func (all hardLimits) asHashes() []featureHash {
+	packed := []byte{byte(len(all))}
+	for resource, limit := range all {
+		if rlimit.FollowsMemory(resource) { // Any target will do, and tasks whose needs are equal share its answer.
+			limit = 0
+		}
+		packed = binary.AppendUvarint(packed, limit+1)
+	}
+	hashes := []featureHash{limitsMark}
+	for piece := range slices.Chunk(packed, len(limitsMark)) {
+		var padded featureHash
+		copy(padded[:], piece)
+		hashes = append(hashes, padded)
+	}
+	return hashes
+}
+
+// limitsAmong reads what asHashes wrote. A source of 0.7 writes none.
+func limitsAmong(hashes []featureHash) (all hardLimits) {
+	mark := slices.Index(hashes, limitsMark)
+	if mark < 0 || mark == len(hashes)-1 {
+		return nil
+	}
+	var packed []byte
+	for _, piece := range hashes[mark+1:] {
+		packed = append(packed, piece[:]...)
+	}
+	for count, rest := int(packed[0]), packed[1:]; len(all) < count; {
+		limit, size := binary.Uvarint(rest)
+		if size <= 0 {
+			break
+		}
+		all, rest = append(all, limit-1), rest[size:]
+	}
+	return all
 }
 
 // givableLimit returns the hard limit that a restored process gets.
