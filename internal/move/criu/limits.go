@@ -98,6 +98,13 @@ var limits = []limit{
 	{"pids", "limit", setting{"pids.max", "max"}, setting{"pids.max", "max"}},
 }
 
+// unifiedLimits are the files of version 2 for which a configuration has no other place.
+var unifiedLimits = []setting{
+	{"memory.high", "max"}, {"memory.min", "0"}, {"memory.swap.high", "max"}, {"memory.zswap.max", "max"}, {"memory.zswap.writeback", "1"},
+	{"memory.oom.group", "0"}, {"cpu.max.burst", "0"}, {"cpu.uclamp.min", "0.00"}, {"cpu.uclamp.max", "max"}, {"io.weight", "default 100"},
+	{"cgroup.max.depth", "max"}, {"cgroup.max.descendants", "max"},
+}
+
 // cgroups has the directories of a container's own cgroups, by controller. That of version 2 has no name.
 type cgroups map[string]string
 
@@ -245,6 +252,26 @@ func (c cgroups) copyTo(resources map[string]any) error {
 			object(resources, l.section)[l.key] = -1
 		default:
 			object(resources, l.section)[l.key] = json.Number(value)
+		}
+	}
+	if err := c.copyUnifiedTo(resources); err != nil {
+		return err
+	}
+	return c.copyDiskLimitsTo(resources)
+}
+
+func (c cgroups) copyUnifiedTo(resources map[string]any) error {
+	for _, s := range unifiedLimits {
+		unified, _ := resources["unified"].(map[string]any)
+		value, unusual, err := s.read(c[""])
+		if errors.Is(err, fs.ErrNotExist) { // The container has no such controller.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if unusual || unified[s.file] != nil {
+			object(resources, "unified")[s.file] = value
 		}
 	}
 	return nil

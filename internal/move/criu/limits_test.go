@@ -50,6 +50,16 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 		[]string{""},
 		map[string]string{"memory.max": "max", "cpu.max": "7000 100000", "cpu.weight": "100", "pids.max": "9", "cpuset.cpus": ""},
 		`{"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"cpu.max":"7000 100000","memory.max":"max","pids.max":"9"}}`,
+	}, {
+		[]string{"blkio"},
+		map[string]string{"blkio.throttle.read_bps_device": "", "blkio.throttle.write_bps_device": "8:16 9\n8:0 7"},
+		`{"blockIO":{"throttleWriteBpsDevice":[{"major":8,"minor":0,"rate":7},{"major":8,"minor":16,"rate":9}]},"cpu":{"quota":5000},"memory":{"limit":64}}`,
+	}, {
+		[]string{""},
+		map[string]string{"memory.high": "200", "memory.min": "20", "memory.zswap.max": "10", "memory.swap.high": "max", "io.weight": "default 100",
+			"io.max": "8:0 rbps=max wbps=7 riops=5 wiops=max"},
+		`{"blockIO":{"throttleReadIOPSDevice":[{"major":8,"minor":0,"rate":5}],"throttleWriteBpsDevice":[{"major":8,"minor":0,"rate":7}]},` +
+			`"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"memory.high":"200","memory.min":"20","memory.zswap.max":"10"}}`,
 	}} {
 		dir, groups := t.TempDir(), cgroups{}
 		for _, name := range c.controllers {
