@@ -61,6 +61,7 @@ const (
 var checks = []check{
 	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere", covered: byKind},
 	{at: beforeCRIU, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
+	{at: beforeCRIU, tree: checkFilesOnNFS},
 	{at: beforeCRIU, tree: checkRoomForDump, remedy: "give the agent CAP_SYS_RESOURCE, or wait until it has closed some"},
 	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere", covered: byWitness},
 	{at: running, tree: func(Tree) error { return checkArchitecture(runtime.GOARCH) }, remedy: "move it cold", covered: harmless},

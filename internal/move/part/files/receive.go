@@ -189,6 +189,9 @@ func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) er
 			return malformed(m)
 		} else if m.op == opEnd {
 			r.rounds++
+			if err := r.forgetCached(); err != nil {
+				return err
+			}
 			return r.endRound(final)
 		} else if err := r.apply(ctx, m); err != nil {
 			return err

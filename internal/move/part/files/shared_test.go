@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -161,6 +162,33 @@ func TestWhatTheSourceHasCachedReachesASharesServer(t *testing.T) {
 	must(t, m.step(true))
 	if seen, err := os.ReadFile(b.dir + "/db"); string(seen) != "new" {
 		t.Errorf("the target reads %q (%v)", seen, err)
+	}
+	m.commit(t)
+}
+
+func TestATargetForgetsWhatItHasCachedOfAShare(t *testing.T) {
+	needs(t, "bindfs")
+	if !isolated(t) {
+		return
+	}
+	server := fill(t, t.TempDir(), "log", "1", "old", "")
+	a, b := pair(t, Tree{Kind: Bind})
+	mountShare(t, server, a.dir, "")
+	mountShare(t, server, b.dir, ",attr_timeout=600,entry_timeout=600")
+	look := func() string {
+		log, err := os.Stat(b.dir + "/log")
+		must(t, err)
+		_, old := os.Stat(b.dir + "/old")
+		_, renamed := os.Stat(b.dir + "/new")
+		return fmt.Sprint(log.Size(), old == nil, renamed == nil)
+	}
+	m := begin(a, b)
+	must(t, m.step(false))
+	look()
+	shell(t, a.dir, "printf 2345 >>log; mv old new")
+	must(t, m.step(true))
+	if seen := look(); seen != "5 false true" {
+		t.Errorf("the size, the old name and the new name are %s at the target", seen)
 	}
 	m.commit(t)
 }

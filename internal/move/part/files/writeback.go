@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,4 +36,55 @@ func syncSystemOf(path string) error {
 		return err
 	}
 	return errors.Join(syncFile(f, true), f.Close())
+}
+
+// forgetCached makes the target's view of each share as new as the source's, once that has written back for the last time. A task
+// has always seen its own writes, but this machine may remember a name or a size from before them.
+func (r *Receiver) forgetCached() error {
+	done := map[string]bool{}
+	for _, p := range r.places {
+		if !r.final || !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) {
+			continue
+		}
+		mounts, err := r.mounts()
+		if err != nil {
+			return err
+		}
+		top, err := statAt(atCwd, p.path, cachedOnly)
+		if displaced(err) { // A program has removed that directory.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		mount := mounts.of(top)
+		if !cachesByTime(mount.FSType) {
+			continue
+		}
+		if !done[mount.Mountpoint] {
+			if err := dropNames(mount.Mountpoint); err != nil {
+				return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
+			}
+			done[mount.Mountpoint] = true
+		}
+		// The place's own name is in use, and so has stayed. A server that refuses root leaves just its times stale.
+		_ = unix.Statx(unix.AT_FDCWD, p.path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+	}
+	return nil
+}
+
+// cachesByTime is true of the file systems that believe their caches for a while, without asking a server.
+func cachesByTime(fsType string) bool {
+	return fsType == "nfs" || fsType == "nfs4" || fsType == "fuse" || strings.HasPrefix(fsType, "fuse.")
+}
+
+// dropNames has Linux forget a file system's names that are not in use, so that the next lookup of each asks the server for its
+// attributes too. It does that whenever the file system is configured again, even with no setting, and even if that then fails.
+func dropNames(mountPoint string) error {
+	settings, err := unix.Fspick(unix.AT_FDCWD, mountPoint, unix.FSPICK_CLOEXEC|unix.FSPICK_NO_AUTOMOUNT)
+	if err != nil {
+		return &os.PathError{Op: "fspick", Path: mountPoint, Err: err}
+	}
+	_ = unix.FsconfigReconfigure(settings)
+	return unix.Close(settings)
 }
