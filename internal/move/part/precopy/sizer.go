@@ -29,9 +29,22 @@ func (s *Sizer) BeforeRound(list func() ([]Process, error)) error {
 	if err != nil {
 		return err
 	}
-	sizes, _ := s.measureWithoutLazy(processes)
-	s.forks.noteNew(sizes)
+	s.forks.noteNew(s.measureRunning(processes))
 	return nil
+}
+
+// measureRunning also takes the lazily freed pages that a fork has shared, if the freeze would fail for them. Only the reclaim of the
+// whole cgroup does that. It costs the task its cached files, and may wait for their write-back, so it is never done in the freeze.
+func (s *Sizer) measureRunning(processes []Process) []sized {
+	all, left := s.measureWithoutLazy(processes)
+	if checkLazyFits(left, s.forks.limit) == nil {
+		return all
+	}
+	if reclaim := headroom.FileReclaimer(all[0].PID, s.forks.limit); reclaim != nil {
+		reclaim()
+		return measure(processes)
+	}
+	return all
 }
 
 // BeforeLastRound is BeforeRound for a tree that cannot run. It fails if lazily freed pages are left that would take much of
@@ -45,6 +58,9 @@ func (s *Sizer) BeforeLastRound(processes []Process) error {
 // CheckLazilyFreed forecasts that failure for a running tree, and changes nothing.
 func CheckLazilyFreed(processes []Process, limit uint64) error {
 	if limit == 0 || len(processes) < 2 || checkLazyFits(headroom.LazyFreeBound(processes[0].PID)(), limit) == nil {
+		return nil
+	}
+	if headroom.FileReclaimer(processes[0].PID, limit) != nil { // The rounds will take them.
 		return nil
 	}
 	var most uint64

@@ -76,7 +76,7 @@ type Round struct {
 // Scan begins a round, which must be sent before the next. Parents come before their children in processes.
 func (s *Source) Scan(processes []Process) (r Round, err error) {
 	r.source, r.processes = s, processes
-	sizes, _ := s.measureWithoutLazy(processes)
+	sizes := s.measureRunning(processes)
 	s.forks.noteNew(sizes)
 	needsPools, err := s.plan(sizes)
 	if err != nil {
