@@ -43,9 +43,10 @@ func takeConnections(tree Tree, images Images, s *screen) (all []taken, err erro
 			holders[d.name]++
 		}
 	}
+	takesAll := arePortsScarce(tree)
 	for i, p := range tree.still {
 		sockets := slices.DeleteFunc(slices.Clone(p.descriptors), func(d descriptor) bool { return !d.isSocket() || holders[d.name] > 1 })
-		t, err := choose(tree, p, sockets)
+		t, err := choose(tree, p, sockets, takesAll)
 		if err != nil {
 			return nil, err
 		}
@@ -84,13 +85,36 @@ func (s *screen) showOnly(p process, shown []descriptor, images Images) error {
 	return s.cover(p.pid, "fd", dir)
 }
 
-// choose returns nothing unless a process has many plain connections among some sockets, and only plain sets.
-func choose(tree Tree, p process, sockets []descriptor) (t taken, err error) {
-	if len(sockets) < manyConnections || !trace.Supported || !canReopen(p.pid, p.descriptors[len(p.descriptors)-1].number) {
+// arePortsScarce reports whether the connections that CRIU would be left could take a part of the ephemeral ports that matters. CRIU
+// binds each one's port, which connect then passes over for every other peer.
+func arePortsScarce(tree Tree) bool {
+	const matteringShare = 64
+	first, last := 32768, 60999 // A namespace has these unless its settings say otherwise.
+	_, _ = fmt.Sscan(tree.settings["ipv4/ip_local_port_range"], &first, &last)
+	left := map[string]bool{}
+	for _, p := range tree.still {
+		sockets := slices.DeleteFunc(slices.Clone(p.descriptors), func(d descriptor) bool { return !d.isSocket() })
+		for _, d := range sockets[:min(len(sockets), manyConnections)] {
+			left[d.name] = true
+		}
+	}
+	return len(left)*matteringShare > last-first
+}
+
+// choose returns nothing unless a process has many plain connections among some sockets, and only plain sets. With takesAll one
+// connection is enough.
+func choose(tree Tree, p process, sockets []descriptor, takesAll bool) (t taken, err error) {
+	least := manyConnections
+	if takesAll {
+		least = 1
+	}
+	if len(sockets) < least || !trace.Supported || !canReopen(p.pid, p.descriptors[len(p.descriptors)-1].number) {
 		return t, nil
 	}
 	// CRIU restores the last, and so grows the table before there are threads. Later, each doubling would wait for RCU.
-	sockets = sockets[:len(sockets)-1]
+	if len(sockets) >= manyConnections {
+		sockets = sockets[:len(sockets)-1]
+	}
 	err = atOnce(func() (err error) {
 		t.sets, err = readSets(tree, p)
 		return err
@@ -103,7 +127,7 @@ func choose(tree Tree, p process, sockets []descriptor) (t taken, err error) {
 		})
 		return err
 	})
-	if errors.Is(err, errUnusual) || err == nil && len(t.connections) < manyConnections {
+	if errors.Is(err, errUnusual) || err == nil && len(t.connections) < least {
 		return taken{}, nil
 	}
 	return t, err
