@@ -35,6 +35,9 @@ type Blank struct {
 	FD int
 	// SharesPort says that connect chose the connection's port, and may choose it again for other peers. That needs Linux 6.3.
 	SharesPort bool
+	// PeerHasGone says that the connection is over loopback, and that nothing is left of its other end. The kernel would answer
+	// the acknowledgement of that end's FIN with a reset.
+	PeerHasGone bool
 
 	// Its settings, which a restore need not make again.
 	congestion    string
@@ -107,7 +110,7 @@ func (s *Socket) restore(b Blank, give func([]byte) error) error {
 	}
 	if !s.Connecting {
 		s.setHandshake(c)
-		s.fill(c, give)
+		s.fill(c, give, b.PeerHasGone)
 	}
 	if s.Interactive {
 		c.set(unix.SOL_TCP, unix.TCP_QUICKACK, 0)
@@ -211,7 +214,7 @@ func (s *Socket) setHandshake(c *calls) {
 }
 
 // fill restores the queues, the windows and the closing, and ends repair mode.
-func (s *Socket) fill(c *calls, give func([]byte) error) {
+func (s *Socket) fill(c *calls, give func([]byte) error, peerHasGone bool) {
 	const roomy = math.MaxInt32 / 4
 	if len(s.Unread) > 0 {
 		c.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, roomy)
@@ -241,7 +244,14 @@ func (s *Socket) fill(c *calls, give func([]byte) error) {
 	// The peer may acknowledge all that was sent, and a socket ignores an acknowledgement of more than it has sent.
 	sent := min(int(s.Sent), len(s.Unacked))
 	c.write(s.Unacked[:sent])
-	if s.PeerClosed && !s.Finished {
+	switch {
+	case !s.PeerClosed || s.Finished:
+	case peerHasGone:
+		c.deafToResets(func() { // The repeat has it acknowledge the FIN now, and not some 40 ms later.
+			fromPeer(segment.FIN|segment.ACK, 0)
+			fromPeer(segment.FIN|segment.ACK, 0)
+		})
+	default:
 		fromPeer(segment.FIN|segment.ACK, 0)
 	}
 	finSent := s.Closed && int(s.Sent) > sent
@@ -253,7 +263,7 @@ func (s *Socket) fill(c *calls, give func([]byte) error) {
 	} else {
 		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
 	}
-	c.write(s.Unacked[sent:])
+	c.writeUnsent(s.Unacked[sent:])
 	switch {
 	case s.Reset:
 		fromPeer(segment.RST, 0)
@@ -264,6 +274,33 @@ func (s *Socket) fill(c *calls, give func([]byte) error) {
 	case s.Closed && !finSent:
 		shutdown()
 	}
+}
+
+// writeUnsent lifts TCP_NOTSENT_LOWAT and its sysctl meanwhile. The source may have passed that mark by a whole segment.
+func (c *calls) writeUnsent(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	mark := c.get(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT)
+	c.set(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32)
+	c.write(data)
+	c.set(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, mark)
+}
+
+// deafToResets gives the socket a filter that drops them while f runs.
+func (c *calls) deafToResets(f func()) {
+	const flagsOffset = 13
+	code := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET, K: uint32(segment.RST), Jf: 1},
+		{Code: unix.BPF_RET, K: 0},
+		{Code: unix.BPF_RET, K: math.MaxUint32},
+	}
+	c.do("attach a filter", func() error {
+		return unix.SetsockoptSockFprog(c.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
+	})
+	f()
+	c.set(unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 }
 
 func (s *Socket) setBuffers(c *calls) {

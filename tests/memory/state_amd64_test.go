@@ -78,7 +78,7 @@ func TestFilesThatCRIUMakesAnewAreAsTheyWere(t *testing.T) {
 
 func TestWhatAMoveHasReplacedMovesAgain(t *testing.T) {
 	for _, habit := range []string{"socket_pairs", "unix_clients", "named_semaphore", "unnamed_file", "idle_terminal", "threads_link", "staged_shared_code", "idle_ring",
-		"login_keyring", "relinked_socket", "waiting_reader", "busy_log", "blocked_transfers"} {
+		"login_keyring", "relinked_socket", "waiting_reader", "busy_log", "blocked_transfers", "owners", "lone_end", "shared_udp_ports"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			if err := errors.Join(r.tryMove(new(move)), r.tryMove(new(move))); err != nil {

@@ -168,11 +168,11 @@ type Steering struct {
 	Port uint64 `json:"-"`
 }
 
-// Steering returns nil if a socket's port has none.
+// Steering returns nil if a socket's port has none of the task's own.
 func (f File) Steering() (*Steering, error) {
 	group := f.read(f.private(), portGroup)
 	program := f.read(group, portProgram)
-	if program == 0 {
+	if program == 0 || f.isFlowProgram(program) {
 		return nil, f.err
 	}
 	s, socket := &Steering{Sockets: int(f.read(group, portCount)), Port: group}, f.read(f.private(), socketState)

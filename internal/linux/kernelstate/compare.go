@@ -14,6 +14,15 @@ type Difference struct {
 	Member string
 	// Detail is for people. It has the two values, or what is in the way.
 	Detail string
+	// Bits are those that differ, if the member is a number.
+	Bits uint64
+}
+
+// IsOfPositionLock reports whether two open files differ only in FMODE_ATOMIC_POS, which some kernels give a new memfd and others do
+// not. No table can leave that bit out, since release 0.7 sends it.
+func (d Difference) IsOfPositionLock() bool {
+	const atomicPosition = 1 << 15
+	return d.Entry.Class == Descriptor && d.Member == "f_mode" && d.Bits == atomicPosition
 }
 
 // Path names the entry and the member, as in "thread[1].cred.uid" or "fd[4].object.sk.inet_conn.icsk_user_timeout".
@@ -279,6 +288,7 @@ func (c *comparison) record(a, b *side, ours, theirs *shape) {
 		}
 		if our != their {
 			c.report(Unequal, either.Name, fmt.Sprintf("%#x in the source, and %#x in the copy", our, their))
+			c.found[len(c.found)-1].Bits = our ^ their
 		}
 	}
 	for left, right := ours.Links, theirs.Links; len(left) > 0 || len(right) > 0; {

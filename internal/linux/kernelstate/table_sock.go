@@ -1,5 +1,7 @@
 package kernelstate
 
+import "perch.example/perch/internal/linux/sockets"
+
 var sockTable = table{
 	name: "sock",
 	rules: []rule{
@@ -47,7 +49,7 @@ var reuseportTable = table{
 	name: "sock_reuseport",
 	rules: []rule{
 		derived("identity", "", "It shows which sockets share a port.", ownIdentity),
-		derived("program", "prog", "A program that picks the socket is compared by its instructions.", classicProgramAt("prog", digest)),
+		derived("program", "prog", "A program that picks the socket is compared by its instructions.", portProgram),
 		ignored("max_socks", "The group grows when it must."),
 		ignored("reuseport_id", "It is the host's name for the group."),
 		ignored("synq_overflow_ts", statistics),
@@ -76,6 +78,19 @@ func peerIDs(s scope) link {
 func portGroup(s scope) link {
 	shares, group, each := s.member("__sk_common.skc_reuseport"), s.member("sk_reuseport_cb"), s.layout(reuseportTable.name)
 	return link{children: func(w *walker, o object) { w.child(each, shares.in(o.raw)*group.in(o.raw)) }}
+}
+
+// portProgram passes over the one that a move has attached. That only stands for the hash of the group's first host.
+func portProgram(s scope) link {
+	at, details, name := s.member("prog"), s.of("bpf_prog").member("aux"), s.of("bpf_prog_aux").member("name")
+	summarize := classicProgram(s, digest)
+	return link{text: func(w *walker, o object) []byte {
+		program := at.in(o.raw)
+		if program != 0 && string(w.read(name.address(w.value(program, details)), len(sockets.FlowProgram))) == sockets.FlowProgram {
+			program = 0
+		}
+		return summarize(w, program)
+	}}
 }
 
 func chosenSize(member string, lockBit uint64) derivation {

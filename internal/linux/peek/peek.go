@@ -99,6 +99,11 @@ func LoadPlain(name string, code asm.Instructions) (*ebpf.Program, error) {
 	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.Syscall, Flags: unix.BPF_F_SLEEPABLE, License: license, Instructions: code})
 }
 
+// LoadFilter is like LoadPlain, for a program that is attached to a socket.
+func LoadFilter(name string, code asm.Instructions) (*ebpf.Program, error) {
+	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SocketFilter, License: license, Instructions: code})
+}
+
 func (b *Builder) load(spec *ebpf.ProgramSpec) (*ebpf.Program, error) {
 	spec.Instructions, spec.License = b.code, license
 	b.code = nil

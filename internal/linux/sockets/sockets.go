@@ -30,6 +30,10 @@ func Untranslated(fd int, f func() error) error {
 	return WithOption(fd, unix.SOL_SOCKET, unix.SO_MARK, 0, f)
 }
 
+// FlowProgram names the program of BPF with which package udpports chooses among the sockets of a port. It is no state of the task's.
+// Its readers take the name as one word of eight bytes.
+const FlowProgram = "perchudp"
+
 // Memory returns one of a socket's sums of SO_MEMINFO.
 func Memory(fd, sum int) (uint32, error) {
 	var all [unix.SK_MEMINFO_VARS]uint32

@@ -15,6 +15,7 @@ import (
 	"perch.example/perch/internal/linux/inodes"
 	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/linux/trace"
+	"perch.example/perch/internal/move/part/udpports"
 	"perch.example/perch/mover/tcprepair"
 )
 
@@ -29,6 +30,9 @@ type descriptors struct {
 	Spent    []spentSet   `json:"spent,omitempty"`
 	// Async are the TCP connections with O_ASYNC and data to send. A target of 0.7 passes over them.
 	Async []heldFD `json:"async,omitempty"`
+	// Owners and Sharing are passed over by such a target too.
+	Owners  []ownedFD       `json:"owners,omitempty"`
+	Sharing []sharingSocket `json:"sharing,omitempty"`
 	// Ports are those of the TCP sockets that CRIU restores.
 	Ports map[uint16]boundPort `json:"ports,omitempty"`
 
@@ -38,6 +42,7 @@ type descriptors struct {
 	root      int                    // the tree's first process
 	listed    bool                   // by checkUnsigned
 	view      *hiddenView            // of the tree
+	survey    *udpports.Survey       // of its shared ports
 	rehearsed map[string]bool        // the sets of options that have been tried
 	unseen    int                    // what the task's Unix sockets are charged, less the charge for the messages that they show
 
@@ -212,8 +217,12 @@ func borrowEach[R any](all []descriptor, add func(d descriptor, fd int, results 
 // input is the name of a pipe that stays behind, or empty.
 func inspect(ctx context.Context, tree Tree, input string) (found descriptors, err error) {
 	found.root, found.settings, found.view = tree.Root, tree.settings, &hiddenView{tree: tree}
+	found.survey = new(udpports.Survey)
 	seen := map[string]bool{}
 	err = eachDescriptor(tree, func(d descriptor) error {
+		if err := found.addOwner(d); err != nil {
+			return err
+		}
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -239,11 +248,15 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 				if err := found.addSegmentSize(found.view, d, fd); err != nil {
 					return err
 				}
+				if err := found.addSharing(d, fd); err != nil {
+					return err
+				}
 				return found.add(fd, d.process.ownID, d.number)
 			})
 		}
 		return nil
 	})
+	found.sortSharing()
 	if err == nil && found.unseen != 0 {
 		err = errUnseenMessage
 	}

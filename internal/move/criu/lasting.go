@@ -53,6 +53,11 @@ func (s *descriptors) checkSocket(fd int) error {
 	if err := s.rehearseOptions(fd, family, protocol); err != nil {
 		return err
 	}
+	if protocol == unix.IPPROTO_UDP {
+		if err := prepareSharing(fd); err != nil {
+			return err
+		}
+	}
 	switch {
 	case family == unix.AF_UNIX:
 		return s.addFile(fd)

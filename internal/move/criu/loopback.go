@@ -40,10 +40,23 @@ func loops(own, peer netip.Addr) bool {
 type endpoint struct {
 	own, peer  netip.AddrPort
 	connecting bool
+	peerClosed bool
+	// isOrphan says that no process has a descriptor for it any more, or yet.
+	isOrphan bool
 }
 
 // eachConnection visits those that processes have.
 func eachConnection(visit func(endpoint) error) error {
+	return eachEndpoint(func(e endpoint) error {
+		if e.isOrphan {
+			return nil
+		}
+		return visit(e)
+	})
+}
+
+// eachEndpoint visits the orphans too.
+func eachEndpoint(visit func(endpoint) error) error {
 	const connected = 0xfff &^ (1<<netlink.TCP_LISTEN | 1<<netlink.TCP_CLOSE | 1<<netlink.TCP_TIME_WAIT) // the rest are in other tables
 	return eachTCPSocket(connected, 0, func(m []byte) error {
 		end := func(port, address []byte) netip.AddrPort {
@@ -54,32 +67,46 @@ func eachConnection(visit func(endpoint) error) error {
 			return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(port))
 		}
 		state, inode := m[1], binary.NativeEndian.Uint32(m[68:])
-		if inode == 0 {
-			return nil
-		}
-		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), state == netlink.TCP_SYN_SENT})
+		return visit(endpoint{
+			own: end(m[4:], m[8:24]), peer: end(m[6:], m[24:40]),
+			connecting: state == netlink.TCP_SYN_SENT, peerClosed: state == netlink.TCP_CLOSE_WAIT, isOrphan: inode == 0,
+		})
 	})
 }
 
-// listLoops returns those that pass through loopback.
-func listLoops() (found []endpoint, err error) {
-	err = eachConnection(func(c endpoint) error {
-		if loops(c.own.Addr(), c.peer.Addr()) {
-			found = append(found, c)
+// listLoops returns the ends that processes have, of the connections that pass through loopback. A lone one has outlived its
+// other end, so the kernel would answer anything that it sent with a reset.
+func listLoops() (paired, lone []endpoint, err error) {
+	var owned []endpoint
+	exists := map[[2]netip.AddrPort]bool{}
+	err = eachEndpoint(func(e endpoint) error {
+		if !loops(e.own.Addr(), e.peer.Addr()) {
+			return nil
+		}
+		exists[[2]netip.AddrPort{e.own, e.peer}] = true
+		if !e.isOrphan {
+			owned = append(owned, e)
 		}
 		return nil
 	})
-	return found, err
+	for _, e := range owned {
+		if e.peerClosed && !exists[[2]netip.AddrPort{e.peer, e.own}] {
+			lone = append(lone, e)
+		} else {
+			paired = append(paired, e)
+		}
+	}
+	return paired, lone, err
 }
 
 // holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
 func holdBusyLoopback() (held bool, err error) {
-	all, err := listLoops()
+	paired, lone, err := listLoops()
 	if err != nil {
 		return false, err
 	}
 	var ports []uint16
-	for _, l := range all {
+	for _, l := range append(paired, lone...) {
 		ports = append(ports, l.own.Port(), l.peer.Port())
 	}
 	return len(ports) > 0, holdLoopback(ports)
@@ -159,7 +186,17 @@ func holdLoopback(ports []uint16) error {
 	return nil
 }
 
-// releaseLoopback ends the hold, if there is one. Each end then repeats its acknowledgement and its window, which the hold may
+// settleLoneEnds follows a restore, and needs the hold. CRIU has given each lone end its FIN again, and the end would acknowledge
+// that some 40 ms later. It is made to do so now, while the hold drops the packet.
+func settleLoneEnds() error {
+	_, lone, err := listLoops()
+	if err != nil || len(lone) == 0 {
+		return err
+	}
+	return provoke(lone)
+}
+
+// releaseLoopback ends the hold, if there is one. Each paired end then repeats its acknowledgement and its window, which the hold may
 // have dropped. A restored socket would wait 3 s before it asked.
 func releaseLoopback() error {
 	var c nftables.Conn
@@ -167,8 +204,8 @@ func releaseLoopback() error {
 	if err := c.Flush(); err != nil && !gone(err) && !netrules.Unsupported(err) {
 		return fmt.Errorf("release the connections over loopback: %w", err)
 	}
-	if all, err := listLoops(); err == nil {
-		_ = provoke(all) // at worst they wait for their timers
+	if paired, _, err := listLoops(); err == nil {
+		_ = provoke(paired) // at worst they wait for their timers
 	}
 	return nil
 }

@@ -93,6 +93,9 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 	if err := lendIDs(images, o.Loans); err != nil {
 		return err
 	}
+	if err := o.withholdPorts(images); err != nil {
+		return err
+	}
 	for _, c := range o.Code {
 		if err := fitLimits(images, c.Process); err != nil {
 			return err
@@ -213,6 +216,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 		}
 	}
 	if err := o.completeSockets(ids); err != nil {
+		return err
+	}
+	if err := o.steerSharing(tree, ids); err != nil {
 		return err
 	}
 	if err := o.Databases.translate(ids); err != nil {

@@ -144,8 +144,16 @@ func listenAgain(fd, backlog int, first option) error {
 	return giveOptions(fd, own)
 }
 
-// completeSockets gives a restored tree's sockets their options and their unread datagrams.
+// completeSockets gives a restored tree's sockets their owners, their options and their unread datagrams.
 func (s descriptors) completeSockets(pids map[int]int) error {
+	if err := s.completeOwners(pids); err != nil {
+		return fmt.Errorf("restore the owner of a socket or a pipe: %w", err)
+	}
+	if len(s.Loopback) > 0 {
+		if err := settleLoneEnds(); err != nil {
+			return fmt.Errorf("restore a closed connection over loopback: %w", err)
+		}
+	}
 	type place struct{ process, fd int }
 	bySocket := map[place][]option{}
 	for _, o := range s.Options {
@@ -156,6 +164,9 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 		if err := borrow(pids[at.process], at.fd, func(fd int) error { return giveOptions(fd, options) }); err != nil {
 			return err
 		}
+	}
+	if err := s.bindSharing(pids); err != nil {
+		return err
 	}
 	for _, q := range s.Queues {
 		if err := borrow(pids[q.Process], q.FD, func(fd int) error { return datagrams.Refill(fd, q.Datagrams) }); err != nil {

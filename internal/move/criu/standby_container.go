@@ -192,7 +192,7 @@ type arrivingContainer struct {
 	*member
 	surroundings *surroundingsWriter
 	state        *runc.State // as of its creation
-	imposeQuota  func() error
+	imposeLimits func() error
 }
 
 func (c *Container) standbyTarget(tree Tree) standbyTarget {
@@ -242,7 +242,7 @@ func (a *arrivingContainer) create(id standby.Identity) error {
 	if a.freezer, err = newFreezer(a.state.FreezerDir()); err != nil {
 		return err
 	}
-	a.imposeQuota, err = liftQuota(a.runtime.CgroupPath(a.Config))
+	a.imposeLimits, err = liftStandbysLimits(a.runtime.CgroupPath(a.Config))
 	return err
 }
 
@@ -310,7 +310,7 @@ func (a *arrivingContainer) hold() error {
 			return fmt.Errorf("limit the standby's tmpfs %s: %w", t.Point, err)
 		}
 	}
-	if err := a.imposeQuota(); err != nil {
+	if err := a.imposeLimits(); err != nil {
 		return err
 	}
 	if err := a.checkAwaited(); err != nil {

@@ -5,6 +5,8 @@ package standby
 import (
 	"cmp"
 	"sync"
+
+	"perch.example/perch/internal/move/part/udpports"
 )
 
 // A Company gathers what the frozen trees of one task, such as a pod's containers, may have between them. Its zero value is
@@ -14,6 +16,7 @@ type Company struct {
 	loops map[loopEnd]loopProgress
 	// nameless has the tree that makes each file without a name, by its inode.
 	nameless map[uint64]*SourceTree
+	ports    udpports.Survey
 }
 
 func (tree *SourceTree) company() *Company { return cmp.Or(tree.options.Company, &tree.ownCompany) }

@@ -85,6 +85,8 @@ type descriptor struct {
 	Owner       [2]uint64
 	Opener      opener
 	SignalOwner signalOwner
+	// Maker is set for some sockets. A target of 0.7 passes over it.
+	Maker *hidden.Maker
 }
 
 // owner returns a descriptor's Owner. A file with a name keeps its own, and so does the runtime's stream.
@@ -152,6 +154,9 @@ type renewal struct {
 	FD         int
 	Connection connection
 }
+
+// hasTargetOf08 reports whether the target makes the descriptors that one of 0.7 would get wrong, or refuse.
+func (s *Source) hasTargetOf08() bool { return s.options.StreamsContents }
 
 // fileAt leads to what a record lacks.
 func (s *Source) fileAt(r *fileRecord) hidden.File {

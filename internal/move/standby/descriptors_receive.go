@@ -101,6 +101,7 @@ func (k *descriptorReceiver) close(t *Standby, all []int) error {
 
 func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 	k.table.expect(all)
+	saveStreams(k.table, all)
 	if err := prepareFiles(t, all); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (k *descriptorReceiver) open(t *Standby, all []descriptor) error {
 			}
 			caller = next
 		}
-		k.table.add(d)
+		t.addAsMaker(k.table, d)
 		t.changed[d.FD] = true
 	}
 	return t.stub.run(caller)
@@ -146,6 +147,22 @@ func (t *Standby) openNow(d *descriptor) error {
 	return t.stub.run(t.openerOf(d))
 }
 
+// giveNow is openNow for a file that the mover has opened.
+func (t *Standby) giveNow(d *descriptor, own int) error {
+	if err := t.stub.run(t.pid); err != nil {
+		return err
+	}
+	fd, err := t.give(own)
+	if err != nil {
+		return err
+	}
+	table := t.descriptors.table
+	table.move(fd, d.FD)
+	table.mark(d.FD, true)
+	table.twins[d.FD] = true
+	return t.stub.run(t.pid)
+}
+
 // openerOf returns the thread that should open a descriptor. A TCP socket that CRIU made under the task's own ids gets the
 // task's credentials, so that its next move need not tell the founder's groups from the first thread's.
 func (t *Standby) openerOf(d *descriptor) int {
@@ -156,7 +173,20 @@ func (t *Standby) openerOf(d *descriptor) int {
 			return t.pid
 		}
 	}
+	// Only the ids of a socket's maker are compared. A server makes some under its user's, while it can still return to root.
+	hasOwnIDs := was.User == own.User && was.Group == own.Group && was.User != t.fresh.Credentials.IDs.EffectiveUser
+	if hasOwnIDs && isSocket(d.File) {
+		return t.pid
+	}
 	return t.threadLike(was)
+}
+
+func isSocket(file openFile) bool {
+	switch file.(type) {
+	case *tcpPort, *connection, *udpSocket, *unixSocket, *netlinkSocket:
+		return true
+	}
+	return false
 }
 
 // fillFiles leaves connections to the last, since another socket might not bind a port that one of them has.

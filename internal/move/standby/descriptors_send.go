@@ -294,6 +294,7 @@ func (k *descriptorSender) create(s *Source, f *kernelstate.File, r *fileRecord)
 			return err
 		}
 		d.File, d.Owner, d.SignalOwner = file, r.owner(file), s.signalOwnerOf(r)
+		d.Maker = s.makerOf(r)
 		if port, isPort := file.(*tcpPort); isPort {
 			sent.isListener, sent.backlog = port.Listening, uint32(port.Backlog)
 		}

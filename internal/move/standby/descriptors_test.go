@@ -55,6 +55,12 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "reserved-room", user: nobody},
 		{kind: "file-watches", user: nobody},
 		{kind: "own-connections", user: nobody},
+		{kind: "ended-own-connections", user: nobody},
+		{kind: "shared-udp-ports", user: nobody},
+		{kind: "saved-stream", user: root},
+		{kind: "barred-file", user: nobody},
+		{kind: "socket-of-a-passing-user", user: root},
+		{kind: "shared-array", user: root},
 		{kind: "route-watcher", user: nobody},
 		{kind: "process-files", user: nobody},
 		{kind: "ring", user: nobody},
@@ -66,6 +72,9 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 	} {
 		t.Run(row.kind, func(t *testing.T) {
 			k, c := startContainer(t, row.user, program, row.kind)
+			if row.kind == "ended-own-connections" {
+				k.source.BeforeRepair = func() error { return nil }
+			}
 			k.expectKept()
 			for range 2 {
 				k.target.AwaitFiles = sync.OnceValue(c.copyEveryType)

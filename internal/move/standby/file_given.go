@@ -5,6 +5,7 @@ package standby
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,15 +15,53 @@ const streamCount = 3
 
 // A givenStream is a standard stream that the task still has from its runtime. The standby keeps the one that its own
 // launcher gave it, which leads to the target's logs.
-type givenStream struct{}
+type givenStream struct {
+	// SavedFrom is the number that an output had at first, if the task now has it only under a higher one. A shell saves its outputs
+	// so while it redirects them.
+	SavedFrom int
+}
+
+// highestSaved bounds the search for such a descriptor. Shells choose from 10 up, and scripts from 3 to 9.
+const highestSaved = 19
+
+// savedStreams returns the first numbers of those outputs, by their descriptors.
+func (s *Source) savedStreams() map[int]int {
+	saved := map[int]int{}
+	for stream := unix.Stdout; stream <= unix.Stderr; stream++ {
+		name := s.options.Streams[stream]
+		if !strings.HasPrefix(name, "pipe:") || s.leadsToStream(stream) {
+			continue
+		}
+		fd := 0
+		for fd <= highestSaved && s.nameOf(fd) != name {
+			fd++
+		}
+		if fd >= streamCount && fd <= highestSaved && s.isInherited(fd, stream) {
+			saved[fd] = stream
+		}
+	}
+	return saved
+}
+
+// saveStreams adds the calls that make those descriptors, before any other file takes a stream's place.
+func saveStreams(table *descriptorTable, all []descriptor) {
+	for _, d := range all {
+		if given, isGiven := d.File.(*givenStream); isGiven && given.SavedFrom != 0 {
+			table.stub.add(unix.SYS_DUP3, uint64(given.SavedFrom), uint64(d.FD), 0)
+			table.mark(d.FD, true)
+		}
+	}
+}
+
+// nameOf returns what /proc calls a descriptor, or nothing if that is not open.
+func (s *Source) nameOf(fd int) string {
+	name, _ := os.Readlink(procPath(s.pid, "fd/%d", fd))
+	return name
+}
 
 // leadsToStream reports whether a descriptor has the name that the caller has given for its number.
 func (s *Source) leadsToStream(fd int) bool {
-	if fd >= streamCount || s.options.Streams[fd] == "" {
-		return false
-	}
-	name, _ := os.Readlink(procPath(s.pid, "fd/%d", fd)) // If it has been closed since, it does not.
-	return name == s.options.Streams[fd]
+	return fd < streamCount && s.options.Streams[fd] != "" && s.nameOf(fd) == s.options.Streams[fd]
 }
 
 // givenStreams returns the descriptors for which that holds.
@@ -37,16 +76,16 @@ func (s *Source) givenStreams() (all []int) {
 
 // keepsStream reports whether the standby should keep the stream that it has inherited. A daemon puts another open file of the
 // same name in its place, as nginx does with /dev/null and /dev/stderr, and its children then share that one.
-func (s *Source) keepsStream(fd int) bool {
+func (s *Source) keepsStream(fd int) bool { return s.leadsToStream(fd) && s.isInherited(fd, fd) }
+
+// isInherited reports whether a descriptor has the same open file as each ancestor that still has a stream.
+func (s *Source) isInherited(fd, stream int) bool {
 	const sameFile = 0 // This is KCMP_FILE.
-	if !s.leadsToStream(fd) {
-		return false
-	}
 	for older := s.parent; older != nil; older = older.parent {
-		if !older.leadsToStream(fd) {
+		if !older.leadsToStream(stream) {
 			continue
 		}
-		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.pid), uintptr(older.pid), sameFile, uintptr(fd), uintptr(fd), 0)
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.pid), uintptr(older.pid), sameFile, uintptr(fd), uintptr(stream), 0)
 		if errno == 0 && order != 0 {
 			return false
 		}
@@ -54,9 +93,14 @@ func (s *Source) keepsStream(fd int) bool {
 	return true
 }
 
-func (s *Source) isGiven(r *fileRecord) bool { return s.keepsStream(r.fd()) }
+func (s *Source) isGiven(r *fileRecord) bool {
+	return s.keepsStream(r.fd()) || s.observation.saved[r.fd()] != 0 && r.Flags&(unix.O_ACCMODE|unix.O_PATH) == unix.O_WRONLY
+}
 
-func (*givenStream) read(*Source, *fileRecord) error { return nil }
+func (f *givenStream) read(s *Source, r *fileRecord) error {
+	f.SavedFrom = s.observation.saved[r.fd()]
+	return nil
+}
 
 func (*givenStream) open(_ *descriptorTable, d *descriptor) int { return d.FD }
 

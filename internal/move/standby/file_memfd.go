@@ -121,6 +121,9 @@ func openObject(t *Standby, o sharedObject, d *descriptor) (int, error) {
 	if err != nil {
 		return noFile, err
 	}
+	if d.Flags&unix.O_NOFOLLOW != 0 {
+		return giveByHandle(t, made.fd, d.Flags)
+	}
 	fd, err := made.give(t)
 	if err != nil || d.Flags&unix.O_ACCMODE == unix.O_RDWR {
 		return fd, err
@@ -128,4 +131,18 @@ func openObject(t *Standby, o sharedObject, d *descriptor) (int, error) {
 	again, err := t.stub.call(t.openerOf(d), unix.SYS_OPEN, t.stub.place(fmt.Appendf(nil, "/proc/self/fd/%d", fd)), d.Flags&^unix.O_NOFOLLOW)
 	t.stub.add(unix.SYS_CLOSE, uint64(fd))
 	return int(again), err
+}
+
+// giveByHandle opens a deleted file again. A link in /proc cannot do that with O_NOFOLLOW, which shm_open and Python's mkstemp set.
+func giveByHandle(t *Standby, file int, flags uint64) (int, error) {
+	handle, _, err := unix.NameToHandleAt(file, "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return noFile, refuse("a deleted file has no handle: %v", err)
+	}
+	own, err := unix.OpenByHandleAt(file, handle, int(flags)|unix.O_CLOEXEC)
+	if err != nil {
+		return noFile, refuse("a deleted file cannot be opened by its handle: %v", err)
+	}
+	defer closeDescriptor(own)
+	return t.give(own)
 }

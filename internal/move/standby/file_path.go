@@ -22,6 +22,8 @@ type pathFile struct {
 	Locks   []fileLock
 	// Advice is what posix_fadvise has left.
 	Advice []int
+	// IsBarred says that its mode keeps even its owner from opening it so, as with a file that was created without those rights.
+	IsBarred bool
 }
 
 // A fileLock is of a class that /proc names. It has no length if it reaches the file's end.
@@ -64,7 +66,13 @@ func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
 	if f.Path, err = resolve(s.pid, procPath(s.pid, "fd/%d", r.FD)); err != nil {
 		return err
 	}
+	f.IsBarred = r.isBarred()
 	return f.readState(s, r)
+}
+
+func (r *fileRecord) isBarred() bool {
+	needed := map[uint64]uint64{unix.O_RDONLY: unix.S_IRUSR, unix.O_WRONLY: unix.S_IWUSR, unix.O_RDWR: unix.S_IRUSR | unix.S_IWUSR}[r.Flags&unix.O_ACCMODE]
+	return r.Mode&unix.S_IFMT == unix.S_IFREG && storesFiles(r.Magic) && r.Flags&unix.O_PATH == 0 && r.Mode&needed != needed
 }
 
 // readState reads all but the path.
@@ -116,9 +124,44 @@ func parseLock(line string) (lock fileLock, ok bool) {
 	return lock, err == nil && last < math.MaxInt64
 }
 
+// reopeningFlags has O_NONBLOCK, which keeps the call from waiting if the path leads to something else here. The flags are set afterwards.
+func (d *descriptor) reopeningFlags() uint64 {
+	return d.Flags&^(unix.O_CREAT|unix.O_TRUNC|unix.O_EXCL) | unix.O_NONBLOCK
+}
+
 func (f *pathFile) open(table *descriptorTable, d *descriptor) int {
-	// O_NONBLOCK keeps the call from waiting, if the path leads to something else here. The flags are set afterwards.
-	return table.create(unix.SYS_OPEN, table.stub.place([]byte(f.Path)), d.Flags&^(unix.O_CREAT|unix.O_TRUNC|unix.O_EXCL)|unix.O_NONBLOCK)
+	return table.create(unix.SYS_OPEN, table.stub.place([]byte(f.Path)), d.reopeningFlags())
+}
+
+// prepare has the mover open a barred file, through the standby's own mounts.
+func (f *pathFile) prepare(t *Standby, d *descriptor) error {
+	if !f.IsBarred {
+		return nil
+	}
+	root, err := unix.Open(procPath(t.pid, "root"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer closeDescriptor(root)
+	// A device there could act on being opened, so the path is first only looked at.
+	open := func(flags uint64) (int, error) {
+		return unix.Openat2(root, f.Path, &unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS})
+	}
+	found, err := open(unix.O_PATH)
+	if err != nil {
+		return refuse("%s cannot be found here: %v", f.Path, err)
+	}
+	defer closeDescriptor(found)
+	var file unix.Stat_t
+	if err := unix.Fstat(found, &file); err != nil || file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return refuse("%s is no regular file here", f.Path)
+	}
+	own, err := open(d.reopeningFlags())
+	if err != nil {
+		return refuse("%s cannot be opened here: %v", f.Path, err)
+	}
+	defer closeDescriptor(own)
+	return t.giveNow(d, own)
 }
 
 func (f *pathFile) fill(t *Standby, d *descriptor) error {

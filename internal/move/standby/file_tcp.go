@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // Sockets are read by BPF, and not through a copy of their descriptors. That is faster, and a copy would keep a socket in its
@@ -39,6 +41,7 @@ type socketRecord struct {
 	Options    optionRecord
 
 	Steering      uint64 `kernel:"private_data>socket:sk.sk_reuseport_cb.prog"`
+	SteeringName  uint64 `kernel:"private_data>socket:sk.sk_reuseport_cb.prog.aux.name"`
 	UnixName      uint64 `kernel:"private_data>socket:sk>unix_sock:addr"`
 	UnixPeerName  uint64 `kernel:"private_data>socket:sk>unix_sock:peer>unix_sock:addr"`
 	UnixPeerMaker uint64 `kernel:"private_data>socket:sk.sk_peer_pid"`
@@ -71,10 +74,11 @@ func (r *socketRecord) ends() (local, remote netip.AddrPort) {
 	return end(e.Local4, &e.Local6, e.LocalPort), end(e.Remote4, &e.Remote6, e.RemotePort)
 }
 
-// isInternet is false of a socket with a program of BPF.
+// isInternet is false of a socket with a program of BPF that the task has attached.
 func isInternet(r *fileRecord) bool {
 	socket := &r.Socket
-	return r.Magic == unix.SOCKFS_MAGIC && (socket.Family == unix.AF_INET || socket.Family == unix.AF_INET6) && socket.Filter == 0 && socket.Steering == 0
+	isSteered := socket.Steering != 0 && string(bytesOf(&socket.SteeringName)) != sockets.FlowProgram
+	return r.Magic == unix.SOCKFS_MAGIC && (socket.Family == unix.AF_INET || socket.Family == unix.AF_INET6) && socket.Filter == 0 && !isSteered
 }
 
 func isTCP(r *fileRecord) bool {

@@ -63,6 +63,8 @@ type connection struct {
 	ResetWasRead bool
 	// SharesPort is that of a [tcprepair.Blank]. A target of 0.7 passes over it, and binds the port.
 	SharesPort bool
+	// PeerHasGone is that of a [tcprepair.Blank].
+	PeerHasGone bool
 
 	// isPlain is known only at the source.
 	isPlain bool
@@ -81,6 +83,10 @@ func (c *connection) hasSameEvents() bool { return c.isPlain }
 func (c *connection) read(s *Source, r *fileRecord) error {
 	c.Options = r.Socket.lastingOptions(s.engine.tick)
 	if !r.Socket.isLoop() {
+		return c.readState(s, r)
+	}
+	if r.Socket.hasOutlivedLoop() && s.hasTargetOf08() { // A target of 0.7 would have it reset.
+		c.PeerHasGone = true
 		return c.readState(s, r)
 	}
 	if r.Socket.State != unix.BPF_TCP_ESTABLISHED {
@@ -258,7 +264,7 @@ func (c *connection) restore(t *Standby, fd int, prepare func(fd int) (tcprepair
 	if err != nil {
 		return err
 	}
-	blank.SharesPort = c.SharesPort
+	blank.SharesPort, blank.PeerHasGone = c.SharesPort, c.PeerHasGone
 	switch {
 	case state.Connecting:
 		err = c.startConnecting(&state, blank)

@@ -2,7 +2,11 @@
 
 package standby
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
 
 // Nobody holds the packets of a connection over loopback, so its two ends go on talking while they are read, and a copy that
 // spoke before its peer existed would be reset. But once all that was written has arrived, which on loopback is at once, the
@@ -16,6 +20,12 @@ type (
 func (r *socketRecord) isLoop() bool {
 	local, remote := r.ends()
 	return remote.Addr() == local.Addr() || remote.Addr().Unmap().IsLoopback()
+}
+
+// hasOutlivedLoop reports whether the other end has closed or reset the connection, and this end has nothing left to send. If the
+// task still has that other end, it has ended too or is refused.
+func (r *socketRecord) hasOutlivedLoop() bool {
+	return r.State == unix.BPF_TCP_CLOSE || r.State == unix.BPF_TCP_CLOSE_WAIT && r.Connection.Acked == r.Connection.Written
 }
 
 // settleLoop notes one end, and makes its record that of an end which has nothing left to say or hear.

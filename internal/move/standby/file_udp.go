@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/internal/linux/hidden"
 	"perch.example/perch/internal/move/part/datagrams"
+	"perch.example/perch/internal/move/part/udpports"
 )
 
 // A udpSocket is made in the freeze, when no datagram can reach its source. One that has joined a group is left to the witness,
@@ -23,6 +24,8 @@ type udpSocket struct {
 	ChoseAddress, ChosePort bool
 	Shutdown                uint64
 	Unread                  []datagrams.Datagram
+	// Place is set if sharedPortKind must bind it. Release 0.7 passes over it, and binds in the order of descriptors.
+	Place *udpports.Place
 }
 
 // follows stands for a usual value that is the host's, so that the option is always set.
@@ -62,6 +65,13 @@ func (u *udpSocket) read(s *Source, r *fileRecord) error {
 		Options: append(socket.internetOptions(s.engine.tick), socket.unconnectedOptions(true)...),
 	}
 	u.Local, u.Remote = socket.ends()
+	if socket.maySharePort() {
+		place, err := s.tree.company().ports.Place(s.fileAt(r), s.hasTargetOf08())
+		if err != nil {
+			return err
+		}
+		u.Place = &place
+	}
 	err := borrow(s.pidfd, r.fd(), func(own int) error {
 		u.Options = append(u.Options, askOptions(own, udpOptions)...)
 		if u.Family == unix.AF_INET6 {
@@ -126,24 +136,32 @@ func (u *udpSocket) fill(t *Standby, d *descriptor) error {
 		if err := setOptions(own, u.Options); err != nil {
 			return err
 		}
-		if err := u.bind(own); err != nil {
-			return refuse("descriptor %d cannot be bound to %v: %v", d.FD, u.Local, err)
+		if u.Place != nil {
+			return nil
 		}
-		if len(u.Unread) > 0 { // It is not yet connected, so it takes them from any sender.
-			if err := datagrams.Refill(own, u.Unread); err != nil {
-				return refuse("descriptor %d does not take its unread datagrams: %v", d.FD, err)
-			}
-		}
-		if !u.Remote.Addr().Unmap().IsUnspecified() {
-			if err := unix.Connect(own, socketAddress(u.Family, u.Remote)); err != nil {
-				return refuse("descriptor %d cannot be connected to %v: %v", d.FD, u.Remote, err)
-			}
-		}
-		if u.Shutdown != 0 {
-			_ = unix.Shutdown(own, int(u.Shutdown)-1) // That takes effect even where it fails for want of a peer.
-		}
-		return nil
+		return u.start(d.FD, own)
 	})
+}
+
+// start gives the standby's descriptor its ends and its queue. own is a copy of it.
+func (u *udpSocket) start(fd, own int) error {
+	if err := u.bind(own); err != nil {
+		return refuse("descriptor %d cannot be bound to %v: %v", fd, u.Local, err)
+	}
+	if len(u.Unread) > 0 { // It is not yet connected, so it takes them from any sender.
+		if err := datagrams.Refill(own, u.Unread); err != nil {
+			return refuse("descriptor %d does not take its unread datagrams: %v", fd, err)
+		}
+	}
+	if !u.Remote.Addr().Unmap().IsUnspecified() {
+		if err := unix.Connect(own, socketAddress(u.Family, u.Remote)); err != nil {
+			return refuse("descriptor %d cannot be connected to %v: %v", fd, u.Remote, err)
+		}
+	}
+	if u.Shutdown != 0 {
+		_ = unix.Shutdown(own, int(u.Shutdown)-1) // That takes effect even where it fails for want of a peer.
+	}
+	return nil
 }
 
 // bind has the kernel choose again whatever it chose for the source, and leaves it only the same port to choose.

@@ -85,7 +85,7 @@ func newKinds() []namedKind {
 		{"descriptors", new(descriptorKind)},
 		{"descriptors", ofTree{treeKind: together{}}}, // No process binds an address until every other has closed its old sockets.
 		{"descriptors", new(fillKind)},
-		{"descriptors", ofTree{treeKind: together{}}}, // A watch must not see its file being filled.
+		{"descriptors", ofTree{treeKind: sharedPortKind{}}}, // Every process waits here, since a watch must not see its file being filled.
 		{"descriptors", new(watchKind)},
 		{"io_uring", new(ringKind)},
 		{"locks of mapped files", new(mappedLockKind)},

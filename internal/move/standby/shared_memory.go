@@ -246,13 +246,16 @@ func (o *targetObject) close() {
 }
 
 // give returns the descriptor of the object that it gives a standby.
-func (o *targetObject) give(t *Standby) (int, error) {
+func (o *targetObject) give(t *Standby) (int, error) { return t.give(o.fd) }
+
+// give hands the standby one of the mover's open files, and returns the free number that it gets.
+func (t *Standby) give(own int) (int, error) {
 	c, err := openChute(t, t.founder)
 	if err != nil {
 		return noFile, err
 	}
 	defer c.close()
-	numberAt, err := c.pass(o.fd)
+	numberAt, err := c.pass(own)
 	if err != nil {
 		return noFile, err
 	}

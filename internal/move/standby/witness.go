@@ -32,7 +32,9 @@ type observation struct {
 	options  kernelstate.Options
 	// kept are those of its given streams that the standby keeps.
 	kept []int
-	err  error
+	// saved is what savedStreams has found. Those are given and kept too.
+	saved map[int]int
+	err   error
 }
 
 // An observer decides which rounds have observations, since the processes of a tree need theirs in the same rounds.
@@ -63,6 +65,12 @@ func (k *observerKind) send(s *Source) error {
 	}
 	o := &observation{done: make(chan struct{}), options: kernelstate.Options{Given: s.givenStreams(), Contained: s.options.Contained}}
 	o.kept = slices.DeleteFunc(slices.Clone(o.options.Given), func(fd int) bool { return !s.keepsStream(fd) })
+	if s.hasTargetOf08() { // A target of 0.7 would not make them.
+		o.saved = s.savedStreams()
+	}
+	for fd := range o.saved {
+		o.options.Given, o.kept = append(o.options.Given, fd), append(o.kept, fd)
+	}
 	o.options.NotesShares = s.frozen && len(s.tree.stopped) > 1
 	if k.last != nil {
 		o.earlier, k.last.earlier = &k.last.snapshot, nil
@@ -169,6 +177,7 @@ func (k *witnessKind) receive(t *Standby) (err error) {
 	t.snapshot = &k.own
 	if t.frozen {
 		found := slices.DeleteFunc(t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Frozen)), t.isHostLimit)
+		found = slices.DeleteFunc(found, kernelstate.Difference.IsOfPositionLock)
 		return refuseDifferences(slices.DeleteFunc(found, t.isOfEnlargedPipe))
 	}
 	return k.judgeRound(t, t.vdso.excuse(kernelstate.Compare(k.source, &k.own, kernelstate.Running)))

@@ -13,7 +13,7 @@ import (
 func mapFromZeroDevice(t *Standby, file *targetFile, areas []area) (bool, error) {
 	const mayExecute = 1 << 6 // This is VM_MAYEXEC.
 	o, a := file.wanted.Object, areas[0]
-	if a.Flags&mayExecute != 0 || o.Segment.Exists || len(areas) > 1 || a.Base+a.Start != 0 || a.Size() != o.Size {
+	if a.Flags&mayExecute != 0 || o.Segment.Exists || o.Memfd.Exists || len(areas) > 1 || a.Base+a.Start != 0 || a.Size() != o.Size {
 		return false, nil
 	}
 	objects := &t.tree.objects

@@ -387,6 +387,68 @@ static int chosen_mtu(void) {
 	return sendto(fd, much, sizeof much, 0, (void *)&to, sizeof to) < 0 && errno == EMSGSIZE;
 }
 
+static int is_users(int fd) {
+	struct stat file;
+	return !fstat(fd, &file) && file.st_uid == 1234 && file.st_gid == 4321;
+}
+
+static int shared_listener(void) {
+	struct sockaddr_in6 at = {AF_INET6, htons(7007)};
+	int fd = socket(AF_INET6, SOCK_STREAM, 0);
+	return setsockopt(fd, SOL_SOCKET, SO_REUSEPORT, &(int){1}, sizeof(int)) || bind(fd, (void *)&at, sizeof at) || listen(fd, 1) ? -1 : fd;
+}
+
+static int owners(void) {
+	int ends[2];
+	char path[32];
+	if (setegid(4321) || seteuid(1234) || pipe(ends)) abort();
+	int listener = shared_listener(), datagrams = socket(AF_INET, SOCK_DGRAM, 0), local = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (seteuid(0) || setegid(0) || prctl(PR_SET_DUMPABLE, 1)) abort();
+	await_move();
+	sprintf(path, "/proc/self/fd/%d", ends[1]);
+	if (seteuid(1234)) abort();
+	int kept = is_users(listener) && is_users(datagrams) && is_users(local) && is_users(ends[0]) && shared_listener() >= 0 && open(path, O_WRONLY) >= 0;
+	return !seteuid(0) && kept;
+}
+
+static int lone_end(void) {
+	struct sockaddr_in at = {AF_INET, htons(7007), {htonl(INADDR_LOOPBACK)}};
+	int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0);
+	char data[9];
+	if (bind(listener, (void *)&at, sizeof at) || listen(listener, 1) || connect(client, (void *)&at, sizeof at)) abort();
+	int served = accept(listener, 0, 0);
+	if (write(served, "answer", 6) != 6 || close(served)) abort();
+	await_move();
+	return !poll(&(struct pollfd){client}, 1, 300) && read(client, data, 9) == 6 && !read(client, data, 9);
+}
+
+// Returns the socket that gets a datagram.
+static int receiver_of(int sender, struct sockaddr_in6 *to, struct pollfd *all, int count) {
+	if (sendto(sender, "?", 1, 0, (void *)to, sizeof *to) != 1) abort();
+	while (poll(all, count, -1) < 0) {}
+	int got = 0;
+	while (recv(all[got].fd, &(char){0}, 1, MSG_DONTWAIT) < 0) got++;
+	return got;
+}
+
+// Neither port's sockets are bound in the order of their descriptors, or in its reverse.
+static int shared_udp_ports(void) {
+	struct sockaddr_in6 any = {AF_INET6}, to[2] = {{AF_INET6, htons(8), 0, IN6ADDR_LOOPBACK_INIT}, {AF_INET6, htons(8)}}, last = to[0];
+	struct pollfd all[8];
+	int senders[24], before[24], kept = 1;
+	inet_pton(AF_INET6, "::ffff:127.0.0.1", &to[1].sin6_addr), last.sin6_port = htons(9);
+	for (int i = 0; i < 8; i++) all[i] = (struct pollfd){socket(AF_INET6, SOCK_DGRAM, 0), POLLIN};
+	for (const char *i = "20413756"; *i; i++) {
+		int fd = all[*i - '0'].fd, is_grouped = *i < '5';
+		any.sin6_port = htons(is_grouped ? 8 : 9);
+		if (setsockopt(fd, SOL_SOCKET, is_grouped ? SO_REUSEPORT : SO_REUSEADDR, &(int){1}, sizeof(int)) || bind(fd, (void *)&any, sizeof any)) abort();
+	}
+	for (int i = 0; i < 24; i++) before[i] = receiver_of(senders[i] = socket(AF_INET6, SOCK_DGRAM, 0), &to[i % 2], all, 8);
+	await_move();
+	for (int i = 0; i < 24; i++) kept &= receiver_of(senders[i], &to[i % 2], all, 8) == before[i];
+	return kept && receiver_of(senders[0], &last, all, 8) == 6;
+}
+
 static int robust_mutex(void) {
 	int fd = open("/run/mutex", O_RDWR | O_CREAT, 0600); // Both copies share it.
 	if (ftruncate(fd, 4096)) abort();
@@ -1250,6 +1312,9 @@ int main(int count, char **words) {
 	HABIT(blocked_transfers);
 	HABIT(parent_told_late);
 	HABIT(steered_port);
+	HABIT(owners);
+	HABIT(lone_end);
+	HABIT(shared_udp_ports);
 	HABIT(socket_pairs);
 	HABIT(unix_clients);
 	HABIT(threads_stops);

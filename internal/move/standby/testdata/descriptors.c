@@ -3,6 +3,7 @@
 #include "contained.c"
 #undef main
 #include <arpa/inet.h>
+#include <linux/capability.h>
 #include <linux/io_uring.h>
 #include <linux/rtnetlink.h>
 #include <netinet/tcp.h>
@@ -382,6 +383,33 @@ static void udp_sockets(void) {
 	}
 }
 
+// Returns the socket that gets a datagram.
+static int receiver_of(int sender, struct sockaddr_in6 to, struct pollfd *all, int count) {
+	CHECK(sendto(sender, "?", 1, 0, (void *)&to, sizeof to) == 1 && ppoll(all, count, &long_wait, 0) == 1);
+	int got = 0;
+	while (recv(all[got].fd, &(char){0}, 1, MSG_DONTWAIT) < 0) got++;
+	return got;
+}
+
+// No port's sockets are bound in the order of their descriptors, or in its reverse. Each move finds a datagram unread.
+static void shared_udp_ports(void) {
+	struct sockaddr_in6 to[] = {address("::1", 8008), address("::ffff:127.0.0.1", 8008), address("::", 8009)};
+	struct pollfd all[9];
+	int senders[24], before[24];
+	for (int i = 0; i < 9; i++) all[i] = (struct pollfd){socket(AF_INET6, SOCK_DGRAM, 0), POLLIN};
+	for (const char *i = "120453687"; *i; i++) {
+		int fd = all[*i - '0'].fd, port = (*i - '0') / 3;
+		CHECK(!setsockopt(fd, SOL_SOCKET, port < 2 ? SO_REUSEPORT : SO_REUSEADDR, &(int){1}, sizeof(int)) && !bind(fd, (void *)&to[port], sizeof *to));
+	}
+	for (int i = 0; i < 24; i++) before[i] = receiver_of(senders[i] = socket(AF_INET6, SOCK_DGRAM, 0), to[i % 2], all, 9);
+	for (;;) {
+		CHECK(sendto(senders[0], "unread", 6, 0, (void *)to, sizeof *to) == 6);
+		await_question();
+		CHECK(gives(all[before[0]].fd, "unread") && receiver_of(senders[0], address("::1", 8009), all, 9) == 7);
+		for (int i = 0; i < 24; i++) CHECK(receiver_of(senders[i], to[i % 2], all, 9) == before[i]);
+	}
+}
+
 static void loop(const char *host, int *ends) {
 	struct sockaddr_in6 any = address("::", 0);
 	int server = socket(AF_INET6, SOCK_STREAM, 0);
@@ -408,6 +436,21 @@ static void own_connections(void) {
 		await_question();
 		put(idle[0], "a");
 		CHECK(gives(unread[1], "there") && gives(unread[0], "back") && gives(idle[1], "a"));
+	}
+}
+
+// The other ends have closed, closed and been written to, and closed with unread data. A kernel may wait 200 ms before it acknowledges a FIN.
+static void ended_own_connections(void) {
+	int closed[2][2], broken[2], reset[2];
+	loop("::1", closed[0]), loop("::ffff:127.0.0.1", closed[1]), loop("::1", broken), loop("::1", reset);
+	for (int i = 0; i < 2; i++) put(closed[i][1], "answer"), close(closed[i][1]);
+	close(broken[1]), put(broken[0], "late"), put(reset[0], "unread"), close(reset[1]);
+	FOR_EACH_QUESTION {
+		struct pollfd failures[] = {{closed[0][0]}, {closed[1][0]}, {broken[0]}, {reset[0]}};
+		CHECK(!ppoll(failures, 2, &(struct timespec){0, 250000000}, 0) && poll(failures, 4, 0) == 2);
+		if (count < 3) continue;
+		CHECK(gives(closed[0][0], "answer") && gives(closed[1][0], "answer") && !read(closed[0][0], &(char){0}, 1));
+		CHECK(send(broken[0], "x", 1, MSG_NOSIGNAL) < 0 && errno == EPIPE && read(reset[0], &(char){0}, 1) < 0 && errno == ECONNRESET);
 	}
 }
 
@@ -586,6 +629,43 @@ static void masters_files(void) {
 	}
 }
 
+// A shell keeps its output under another number while it redirects it, and so does its subshell.
+static void saved_stream(void) {
+	int ready[2];
+	struct stat saved, redirected;
+	CHECK(!pipe(ready) && fcntl(1, F_DUPFD_CLOEXEC, 10) == 10 && dup2(10, 12) == 12 && dup2(open("/dev/null", O_WRONLY), 1) == 1);
+	if (!fork()) for (put(ready[1], "ready");;) pause();
+	CHECK(gives(ready[0], "ready"));
+	FOR_EACH_QUESTION CHECK(!fstat(10, &saved) && S_ISFIFO(saved.st_mode) && !fstat(1, &redirected) && S_ISCHR(redirected.st_mode) && write(12, "\n", 1) == 1);
+}
+
+// Git makes each object so.
+static void barred_file(void) {
+	struct stat file;
+	int fd = open("/mnt/pack", O_RDWR | O_CREAT | O_EXCL | O_NOFOLLOW, 0444);
+	FOR_EACH_QUESTION CHECK(write(fd, "x", 1) == 1 && !fstat(fd, &file) && file.st_size == count && (file.st_mode & 0777) == 0444);
+}
+
+// Python keeps a shared array so.
+static void shared_array(void) {
+	int fd = open("/dev/shm/array", O_RDWR | O_CREAT | O_EXCL | O_NOFOLLOW, 0600), flags = fcntl(fd, F_GETFL), seen;
+	CHECK(!unlink("/dev/shm/array") && !ftruncate(fd, 4096) && dup(fd) >= 0);
+	int *array = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+	FOR_EACH_QUESTION CHECK(++*array == count && pread(fd, &seen, sizeof seen, 0) == sizeof seen && seen == count && fcntl(fd, F_GETFL) == flags);
+}
+
+// Squid makes sockets as its user while it can still return to root, and as root while its real user is the other.
+static void socket_of_a_passing_user(void) {
+	CHECK(!setresgid(13, 13, 13) && !setresuid(13, 13, 0));
+	struct __user_cap_data_struct sets[2];
+	struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3};
+	CHECK(!syscall(SYS_capget, &header, sets));
+	sets[0].effective = 1 << CAP_NET_BIND_SERVICE;
+	CHECK(!syscall(SYS_capset, &header, sets) && socket(AF_INET6, SOCK_DGRAM, 0) >= 0 && !seteuid(0));
+	CHECK(socket(AF_INET6, SOCK_DGRAM, 0) >= 0 && !listen(socket(AF_INET6, SOCK_STREAM, 0), 1) && !setresuid(13, 13, 13));
+	FOR_EACH_QUESTION {}
+}
+
 // Python removes each semaphore's name at once.
 static void removed_semaphores(void) {
 	char name[32];
@@ -717,6 +797,12 @@ int main(int argc, char **argv) {
 	listener = socket(AF_INET6, SOCK_STREAM, 0);
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
 	for (char *c = argv[1]; *c; c++) *c = *c == '-' ? '_' : *c;
+	KIND(shared_udp_ports);
+	KIND(ended_own_connections);
+	KIND(saved_stream);
+	KIND(barred_file);
+	KIND(socket_of_a_passing_user);
+	KIND(shared_array);
 	KIND(due_timer_files);
 	KIND(counting_timer_files);
 	KIND(posix_timers);
