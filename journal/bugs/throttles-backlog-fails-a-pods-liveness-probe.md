@@ -28,4 +28,6 @@ A real redis was a third busy under an open load, and throttled by 90% for 3 s, 
 
 **What is left.** A server that never sleeps for a second, even when it is not held, is taken for a computation. A throttle still adds to the queue that it already has.
 
+The bound [failed for a server that waits within its requests](throttle-queues-a-server-that-sleeps-within-a-request.md), and now goes by the time that it sleeps.
+
 **Tests.** `TestAThrottleHoldsAServerOnlyWhileItKeepsUp`, and the script.

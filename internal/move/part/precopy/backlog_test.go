@@ -16,8 +16,8 @@ func TestAThrottleHoldsAServerOnlyWhileItKeepsUp(t *testing.T) {
 		every, work          time.Duration // of each request
 		longestWait, minHeld time.Duration // in 5 s
 	}{
-		"a server that is half busy":   {usage{runnable: 500 * ms, sleeps: 500}, 2 * ms, ms, mostHeld + 2*ms, time.Second},
-		"one with long requests":       {usage{runnable: 500 * ms, sleeps: 17}, 60 * ms, 30 * ms, mostHeld + 30*ms, time.Second},
+		"a server that is half busy":   {usage{runnable: 500 * ms, sleeps: 500}, 2 * ms, ms, mostHeld + 2*ms, 700 * ms},
+		"one with long requests":       {usage{runnable: 500 * ms, sleeps: 17}, 60 * ms, 30 * ms, mostHeld + 30*ms, 700 * ms},
 		"one that is short of cores":   {usage{runnable: 900 * ms, sleeps: 1000}, ms, 900 * time.Microsecond, mostHeld + 2*ms, 0},
 		"a thread that computes":       {usage{runnable: time.Second}, time.Hour, time.Hour, time.Hour, 4490 * ms},
 		"one that naps between passes": {usage{runnable: 980 * ms, sleeps: 20}, time.Hour, time.Hour, time.Hour, 4490 * ms},
@@ -40,13 +40,45 @@ func TestAThrottleHoldsAServerOnlyWhileItKeepsUp(t *testing.T) {
 			if at < heldUntil || queued == 0 {
 				continue
 			}
-			queued -= step
+			queued, now.runnable = queued-step, now.runnable+step
 			if queued == 0 {
 				now.sleeps++
 			}
 		}
 		if longest > c.longestWait || held < c.minHeld {
 			t.Errorf("%s: it was held for %v, and up to %v of work was queued", name, held, longest)
+		}
+	}
+}
+
+func TestAWaitWithinARequestIsNotTakenForCatchingUp(t *testing.T) {
+	const step, hold, ms = 100 * time.Microsecond, 9 * time.Millisecond, time.Millisecond
+	for _, c := range []struct{ every, work, wait time.Duration }{{10 * ms, 3 * ms, step}, {4 * ms, 3 * ms, step}, {13 * ms, 5 * ms, 5 * ms}, {29 * ms, 2 * ms, 20 * ms}} {
+		now := usage{at: time.Unix(1e9, 0)}
+		b := newBacklog(usage{at: now.at.Add(-time.Second)}, now)
+		var queued, done, heldUntil, longest time.Duration
+		for at := time.Duration(0); at < 20*time.Second; at, now.at = at+step, now.at.Add(step) {
+			if at%c.every == 0 {
+				queued += c.work + c.wait
+			}
+			isWorking := queued > 0 && done%(c.work+c.wait) < c.work
+			if at%throttlePeriod == 0 && isWorking && b.admitHold(now, hold) {
+				heldUntil, now.sleeps = at+hold, now.sleeps+1
+			}
+			longest = max(longest, queued)
+			if at < heldUntil || queued == 0 {
+				continue
+			}
+			queued, done = queued-step, done+step
+			if isWorking {
+				now.runnable += step
+			}
+			if done%(c.work+c.wait) == c.work {
+				now.sleeps++
+			}
+		}
+		if longest > 3*mostHeld+c.work+c.wait {
+			t.Errorf("%+v: up to %v of work was queued", c, longest)
 		}
 	}
 }
