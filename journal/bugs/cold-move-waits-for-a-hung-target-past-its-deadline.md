@@ -15,3 +15,5 @@ That was at first blamed on the source's rounds, which count as progress even if
 **Cost.** A target that is sound but takes over 5 s for one step, such as fetching an image, costs its task that time. So this happens once for a task at most, and a second hung target is still waited for.
 
 **Tests.** `TestASourcesEmptyRoundsDoNotHideAHungTarget`, `TestADeadlineLeavesATargetThatHoldsAMoveUp`, and the script.
+
+The leader at first left such a target at once, which [restarted tasks whose targets were only slow](deadline-restarts-a-task-whose-targets-are-slow-but-sound.md).

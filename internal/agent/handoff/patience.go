@@ -134,6 +134,9 @@ func (mv *move) noteHoldUp(now time.Time) {
 
 // isHeldUp reports whether a move belongs in wire.Room.HeldUp.
 func (k *Keeper) isHeldUp(now time.Time, mv *move) bool {
-	since := mv.out.stall.heldSince
-	return mv.phase == asking && !since.IsZero() && now.Sub(since) >= heldUpAfter && version.Number(k.version.Load()) >= version.V8
+	s := &mv.out.stall
+	if mv.phase != asking || s.heldSince.IsZero() || mv.out.stream == nil || mv.out.stream.Progress() != s.heldAt {
+		return false
+	}
+	return now.Sub(s.heldSince) >= heldUpAfter && version.Number(k.version.Load()) >= version.V8
 }

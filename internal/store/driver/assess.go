@@ -255,7 +255,7 @@ func (r *drainer) keepDeadline(now time.Time) {
 		}
 		r.timeCopies(now, s, tasks)
 		if r.drain.Deadline != 0 {
-			r.leaveHungTargets(now, s)
+			r.leaveHungTargets(now, s, tasks)
 		}
 		s.Hurried = false
 		for _, task := range tasks {

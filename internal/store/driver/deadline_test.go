@@ -238,9 +238,11 @@ func TestADeadlineLeavesATargetThatHoldsAMoveUp(t *testing.T) {
 		deadline time.Duration
 		leaves   bool
 	}{
-		"for another host":           {3, 25 * time.Second, true},
-		"not if there is none":       {2, 25 * time.Second, false},
-		"not if the source can wait": {3, time.Minute, false},
+		// A task goes cold with 6 s left.
+		"for another host":              {3, 13 * time.Second, true},
+		"not if there is none":          {2, 13 * time.Second, false},
+		"not while it may be only slow": {3, 15 * time.Second, false},
+		"not if the source can wait":    {3, time.Minute, false},
 	} {
 		r := newRig(t, c.hosts, 1)
 		task := r.create(1, "h0")
