@@ -72,10 +72,12 @@ func (c *calls) length(request uint) (n uint32) {
 
 func (c *calls) choose(queue int) { c.set(unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue) }
 
-func (c *calls) write(data []byte) {
+func (c *calls) write(data []byte) { c.writeWith(data, 0) }
+
+func (c *calls) writeWith(data []byte, flags int) {
 	for len(data) > 0 && c.err == nil {
 		c.do("write", func() error {
-			n, err := unix.SendmsgN(c.fd, data[:min(len(data), 64<<10)], nil, nil, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
+			n, err := unix.SendmsgN(c.fd, data[:min(len(data), 64<<10)], nil, nil, flags|unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
 			data = data[max(n, 0):]
 			return err
 		})

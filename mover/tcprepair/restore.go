@@ -243,7 +243,12 @@ func (s *Socket) fill(c *calls, give func([]byte) error, peerHasGone bool) {
 
 	// The peer may acknowledge all that was sent, and a socket ignores an acknowledgement of more than it has sent.
 	sent := min(int(s.Sent), len(s.Unacked))
-	c.write(s.Unacked[:sent])
+	finSent := s.Closed && int(s.Sent) > sent
+	if finSent && !s.PeerClosed && sent > 0 && sent < s.smallSegment() {
+		c.writeForFIN(s.Unacked[:sent], s.Options)
+	} else {
+		c.write(s.Unacked[:sent])
+	}
 	switch {
 	case !s.PeerClosed || s.Finished:
 	case peerHasGone:
@@ -254,7 +259,6 @@ func (s *Socket) fill(c *calls, give func([]byte) error, peerHasGone bool) {
 	default:
 		fromPeer(segment.FIN|segment.ACK, 0)
 	}
-	finSent := s.Closed && int(s.Sent) > sent
 	if finSent {
 		shutdown()
 	}
@@ -274,6 +278,21 @@ func (s *Socket) fill(c *calls, give func([]byte) error, peerHasGone bool) {
 	case s.Closed && !finSent:
 		shutdown()
 	}
+}
+
+// smallSegment returns a size below which data fits one segment on any path.
+func (s *Socket) smallSegment() int {
+	const leastPayload, mostOptions = 1220, 40
+	return min(int(s.MSS), leastPayload) - mostOptions
+}
+
+// writeForFIN queues a short request so that the FIN which follows joins its segment. A peer that has only a SYN cookie resets a
+// connection whose FIN is sent again by itself. Repair mode would mark the data as sent at once, and nothing joins it then.
+func (c *calls) writeForFIN(data []byte, o *Options) {
+	c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, o)
+	c.writeWith(data, unix.MSG_MORE)
+	c.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	c.choose(sendQueue)
 }
 
 // writeUnsent lifts TCP_NOTSENT_LOWAT and its sysctl meanwhile. The source may have passed that mark by a whole segment.

@@ -274,3 +274,20 @@ func TestUrgentDataIsNotCutOut(t *testing.T) {
 		must(Dump(a))
 	})
 }
+
+// The kernel probes for a lost tail with its last segment, and a peer that has only a SYN cookie takes only the first.
+func TestAShortRequestAndItsFINStayOneSegment(t *testing.T) {
+	inNamespace(t, func() {
+		client, server := pair()
+		defer closeSocket(server)
+		state := must(Dump(client))
+		must(0, Drop(client))
+		state.Unacked, state.Closed = []byte("request"), true
+		state.Sent = uint32(len(state.Unacked)) + 1
+		client = must(state.Restore())
+		defer closeSocket(client)
+		if info := must(unix.GetsockoptTCPInfo(client, unix.SOL_TCP, unix.TCP_INFO)); info.Unacked > 1 || info.Notsent_bytes > 0 {
+			t.Errorf("it has %d segments in flight, and %d bytes unsent", info.Unacked, info.Notsent_bytes)
+		}
+	})
+}

@@ -105,14 +105,14 @@ func arePortsScarce(tree Tree) bool {
 // connection is enough.
 func choose(tree Tree, p process, sockets []descriptor, takesAll bool) (t taken, err error) {
 	least := manyConnections
-	if takesAll {
+	if takesAll || len(sockets) < 2*manyConnections && slices.ContainsFunc(sockets, descriptor.isAskingLast) {
 		least = 1
 	}
 	if len(sockets) < least || !trace.Supported || !canReopen(p.pid, p.descriptors[len(p.descriptors)-1].number) {
 		return t, nil
 	}
 	// CRIU restores the last, and so grows the table before there are threads. Later, each doubling would wait for RCU.
-	if len(sockets) >= manyConnections {
+	if len(sockets) >= manyConnections && !sockets[len(sockets)-1].isAskingLast() {
 		sockets = sockets[:len(sockets)-1]
 	}
 	err = atOnce(func() (err error) {
@@ -156,7 +156,7 @@ func (t taken) rest(all []descriptor) []descriptor {
 // isPlain reports whether a socket is an open connection that does not pass through loopback, with nothing that only CRIU carries.
 func isPlain(fd int) bool {
 	var state [1]byte
-	if getsockopt(fd, unix.IPPROTO_TCP, unix.TCP_INFO, state[:]) != 0 || state[0] != unix.BPF_TCP_ESTABLISHED {
+	if getsockopt(fd, unix.IPPROTO_TCP, unix.TCP_INFO, state[:]) != 0 || state[0] != unix.BPF_TCP_ESTABLISHED && !isAskingLast(fd) {
 		return false
 	}
 	own, _ := unix.Getsockname(fd)
@@ -177,6 +177,21 @@ func isPlain(fd int) bool {
 	attached, unasked := sockets.Memory(fd, unix.SK_MEMINFO_OPTMEM) // such as a filter
 	events, err := poll(fd, unix.POLLRDHUP|unix.POLLPRI)
 	return attached == 0 && events == 0 && unasked == nil && err == nil
+}
+
+// isAskingLast reports whether a connection has sent a request and its FIN, and has heard nothing since its handshake. Its peer may
+// have only a SYN cookie, and would then reset it for a FIN that came by itself. CRIU sends it so, and package tcprepair does not.
+func isAskingLast(fd int) bool {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State == unix.BPF_TCP_FIN_WAIT1 && info.Bytes_received == 0 && info.Bytes_acked <= 1
+}
+
+func (d descriptor) isAskingLast() (is bool) {
+	_ = d.borrow(func(fd int) error { // If that fails, so does the dump.
+		is = isAskingLast(fd)
+		return nil
+	})
+	return is
 }
 
 // The kinds of a record among the connections' image.
