@@ -235,7 +235,13 @@ func planBirth(r *relative, forker *Source) (birth, error) {
 func (birthKind) receiveAll(tree *StandbyTree) error {
 	for {
 		var births []birth
-		if err := tree.root.get(&births); err != nil || len(births) == 0 {
+		if err := tree.root.get(&births); err != nil {
+			return err
+		}
+		if len(births) == 0 {
+			return tree.retractLibraryIDs()
+		}
+		if err := tree.writeLibraryIDs(births); err != nil {
 			return err
 		}
 		var born []*Standby

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/move/part/fileids"
 )
 
 // A StandbyTree is the stopped copy of a task's processes. They are killed if their mover ends before Release.
@@ -38,7 +39,9 @@ type StandbyTree struct {
 	changedDirectories sync.Map
 	// enlargedPipes has those that are larger than their sources, as pipeAt gives them.
 	enlargedPipes sync.Map
-	subscribes    atomic.Bool
+	// libraryIDs are those that have been written ahead.
+	libraryIDs fileids.Ahead
+	subscribes atomic.Bool
 	// decision takes whether to release it, and outcome gives the result.
 	decision chan bool
 	outcome  chan error

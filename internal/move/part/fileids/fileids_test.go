@@ -190,3 +190,29 @@ func TestAStaticProgramHasNoLoader(t *testing.T) {
 		t.Errorf("found %+v", loader)
 	}
 }
+
+func TestAnIDThatWasWrittenAheadIsTakenBackUnlessItIsInTheList(t *testing.T) {
+	k := startKeeper(t, compile(t), "library", compile(t, "-shared", "-fPIC"))
+	list := List{k.pid, must(FindLoader(k.pid))}
+	spoil(list, func(id ID) ID { return ID{id.Dev, id.Ino + 1} })
+	var ahead Ahead
+	must(0, ahead.WriteAhead(k.pid, 1))
+	if len(ahead) > 0 {
+		t.Fatal("it was written for one fork")
+	}
+	must(0, ahead.WriteAhead(k.pid, 1000))
+	p := must(openProcess(k.pid, os.O_RDWR))
+	defer p.close()
+	// As after a torn read, one edit is in a place that holds no ID.
+	torn := edit{at: ahead[0].at - 2*idSize, now: ID{7, 7}}
+	before := p.read(torn.at, idSize)
+	torn.stale = ID{words(before)[0], words(before)[1]}
+	must(p.memory.WriteAt(torn.now.bytes(), int64(torn.at)))
+	must(0, append(ahead, torn).Retract(k.pid))
+	if after := p.read(torn.at, idSize); string(after) != string(before) {
+		t.Errorf("the other place has %x, and had %x", after, before)
+	}
+	if left := must(list.plan()).all; len(left) > 0 {
+		t.Errorf("%d IDs are stale", len(left))
+	}
+}

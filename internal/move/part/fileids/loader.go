@@ -176,7 +176,10 @@ func offsetInMusl(entry []byte, areas []area) uint64 {
 }
 
 // FindLoader returns the zero value for a process without a list, or with one in which it cannot find the IDs.
-func FindLoader(pid int) (found Loader, _ error) {
+func FindLoader(pid int) (Loader, error) { return findLoader(pid, true) }
+
+// findLoader goes only by the fields around the ID, unless trustsIDs is set. In a copy, one library may have a neighbour's stale ID.
+func findLoader(pid int, trustsIDs bool) (found Loader, _ error) {
 	p, err := openProcess(pid, os.O_RDONLY)
 	if err != nil {
 		return found, err
@@ -189,12 +192,12 @@ func FindLoader(pid int) (found Loader, _ error) {
 	var byFields uint64 // for a list in which no ID is right, as after a move by 0.7
 	err = p.eachLibrary(first, entrySize, func(at uint64, entry []byte, file area) (bool, error) {
 		id, _, err := identify(file.link())
-		if offset := bytes.Index(entry, id.bytes()); err == nil && offset > 0 && offset%8 == 0 {
+		if offset := bytes.Index(entry, id.bytes()); trustsIDs && err == nil && offset > 0 && offset%8 == 0 {
 			found = Loader{first, uint64(offset)}
 		}
 		byFields = cmp.Or(byFields, offsetInGlibc(at, entry))
 		if err != nil || found.First != 0 || byFields != 0 {
-			return found.First != 0, err
+			return found.First != 0 || !trustsIDs && byFields != 0, err
 		}
 		areas, err := p.areas()
 		if slices.ContainsFunc(areas, area.isMusl) {
