@@ -30,6 +30,10 @@ type unacked struct {
 	measuredBy uint32
 	lookedUp   bool // those two are known
 
+	// heard is the end of the furthest segment that the socket has been given, if hasHeard.
+	heard    uint32
+	hasHeard bool
+
 	prompted bool            // the socket has been asked to repeat its SYN
 	answer   segment.Segment // the SYN-ACK that waits for that
 
@@ -146,9 +150,22 @@ func (w *Watch) insert(f flow, u *unacked, s segment.Segment) bool {
 	return true
 }
 
+// mayDiscard notes a segment from the peer, and reports whether the socket may have had all of it. Linux drops such a segment unread,
+// with its acknowledgement. If the peer's other acknowledgements were lost, the socket then sleeps on.
+func (u *unacked) mayDiscard(s segment.Segment) bool {
+	if s.Has(segment.SYN | segment.RST) {
+		return false
+	}
+	if u.hasHeard && segment.Before(s.End(), u.heard) {
+		return true
+	}
+	u.heard, u.hasHeard = s.End(), true
+	return u.header.Packet != nil && u.header.Has(segment.ACK) && segment.Before(s.End(), u.header.Ack())
+}
+
 func (w *Watch) acknowledge(f flow, s segment.Segment) {
 	u := w.kept[f]
-	if u == nil {
+	if u == nil || u.mayDiscard(s) {
 		return
 	}
 	if s.Has(segment.ACK) && segment.Before(u.acked, s.Ack()) {
