@@ -274,3 +274,58 @@ func TestAStandInStaysOutOfTheMemoryCgroupOfVersion1(t *testing.T) {
 	}
 	s.b.restartsWell()
 }
+
+func TestACopyIntoAnyCopiedMountFailsOrIsKept(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	s.cold = true
+	for _, m := range []*machine{s.a, s.b} {
+		m.run("sh", "-ec", `mount --make-shared "$(findmnt --noheadings --output TARGET --target /var/lib | tail -n 1)"
+			mkdir -p /var/lib/mounted/below /var/lib/device
+			mount -t tmpfs -o mode=755 tmpfs /var/lib/mounted/below`)
+		m.run("podman", "volume", "create", "--opt", "type=none", "--opt", "o=bind", "--opt", "device=/var/lib/device", "device")
+	}
+	id := s.a.podmanRun("--volume", "/var/lib/mounted:/mounted", "--volume", "device:/device")
+	s.dial(id, 7)
+	dirs := []string{"/mounted", "/mounted/below", "/device"}
+	hasOwnMounts := func(m *machine) {
+		m.Helper()
+		s.equal("the mounts of "+m.name, m.run("sh", "-c", "grep -o ' /var/lib/mounted[^ ]* r.' /proc/self/mountinfo | xargs"), "/var/lib/mounted/below rw")
+	}
+
+	received, release := s.b.holdAt("target: received")
+	moved := s.beginMove(id, s.b)
+	received()
+	s.a.prints("/var/lib/mounted ro,", "cat", "/proc/self/mountinfo")
+	s.cancelMove(id)
+	release()
+	s.aborted(moved())
+	s.b.awaitEmpty()
+	s.a.awaitSettled()
+	hasOwnMounts(s.a)
+	for _, dir := range dirs {
+		s.equal("what it writes after an abort", s.dial(id, 7).do("echo a >"+dir+"/a", "$(cat "+dir+"/a)"), "a")
+	}
+
+	received, release = s.b.holdAt("target: received")
+	moved = s.beginMove(id, s.b)
+	received()
+	s.a.prints("/var/lib/mounted ro,", "cat", "/proc/self/mountinfo")
+	var copied []string
+	for _, dir := range dirs {
+		if _, err := s.a.try("podman", "cp", "/etc/containers/policy.json", "web:"+dir+"/late"); err == nil {
+			copied = append(copied, dir+"/late")
+		}
+	}
+	release()
+	holder := s.a
+	if moved() == nil {
+		holder = s.b
+	}
+	for _, path := range copied {
+		s.equal("the file that was copied", s.dial(id, 7).ask("$(ls "+path+")"), path)
+	}
+	s.other(holder).awaitEmpty()
+	holder.awaitSettled()
+	hasOwnMounts(s.a)
+	holder.restartsWell()
+}

@@ -81,8 +81,10 @@ type Container struct {
 	// Private and Volumes are destinations of mounts: the runtime's own files, and volumes that only this task has.
 	Private []string `json:"private,omitempty"`
 	Volumes []string `json:"volumes,omitempty"`
-	// WritableBinds are the host's paths that a container of Podman's may write through its bind mounts.
+	// WritableBinds are the host's paths that a container of Podman's may write through its bind mounts, with the mounts below them.
 	WritableBinds []string `json:"writableBinds,omitempty"`
+	// WritableDevices are the paths at which Podman has mounted the devices of the volumes that the container may write.
+	WritableDevices []string `json:"writableDevices,omitempty"`
 	// Log is the file of its output, if that is removed with it.
 	Log string `json:"log,omitempty"`
 

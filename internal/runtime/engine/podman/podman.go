@@ -161,6 +161,9 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 			return facts, err
 		}
 		n.Containers[i] = c.describe(n, config)
+		if err := c.noteWritable(n, &n.Containers[i]); err != nil {
+			return facts, err
+		}
 		if !c.IsInfra {
 			facts.Labels = append(facts.Labels, c.Config.Labels)
 			facts.StopTimeout = max(facts.StopTimeout, time.Duration(c.Config.StopTimeout)*time.Second)
@@ -299,7 +302,6 @@ func (c container) describe(n *transit.Note, config *specs.Spec) transit.Contain
 			d.Volumes = append(d.Volumes, m.Destination)
 		}
 	}
-	d.WritableBinds = c.writableBinds()
 	if log := c.HostConfig.LogConfig; log.Type == "k8s-file" && filepath.Dir(log.Path) == c.StaticDir {
 		d.Log = log.Path
 	}

@@ -81,12 +81,17 @@ func setMount(dir int, path string, attr unix.MountAttr) error {
 	return os.NewSyscallError("mount_setattr", unix.MountSetattr(dir, path, unix.AT_EMPTY_PATH, &attr))
 }
 
+// coverReadOnly mounts a directory on itself. The mounts below it stay visible, and as writable as they were.
 func coverReadOnly(dir string) error {
-	tree, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	tree, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
 	if err != nil {
 		return &fs.PathError{Op: "open_tree", Path: dir, Err: err}
 	}
 	defer func() { _ = unix.Close(tree) }()
+	// The removal of a cover that was shared would unmount the originals of those mounts too.
+	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Propagation: unix.MS_PRIVATE}); err != nil {
+		return os.NewSyscallError("mount_setattr", err)
+	}
 	if err := setMount(tree, "", unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
 		return err
 	}
@@ -111,18 +116,25 @@ func SealStopped(n *transit.Note, stopped time.Time) error {
 		dirs = append(dirs, filepath.Join(root, "../diff"))
 	}
 	for _, dir := range dirs {
-		if err := checkUnchangedSince(dir, stopped, func(string) bool { return false }); err != nil {
+		if err := s.checkUnchangedSince(dir, stopped, func(string) bool { return false }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkUnchangedSince passes over a file whose change has been sent.
-func checkUnchangedSince(dir string, since time.Time, isSent func(path string) bool) error {
+// checkUnchangedSince passes over a file whose change has been sent, and over the mounts below the directory.
+func (s storage) checkUnchangedSince(dir string, since time.Time, isSent func(path string) bool) error {
+	below := mountsBelow(s.mounts, dir)
 	return filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(below, func(m *mountinfo.Info) bool { return m.Mountpoint == path }) {
+			if info.IsDir() {
+				return filepath.SkipDir
+			}
+			return nil
 		}
 		changed := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 		if changed.After(since) && !changed.After(time.Now()) && !isSent(path) { // A later time is from before the clock was set back.
@@ -138,8 +150,8 @@ func Seal(n *transit.Note) error {
 	if err != nil {
 		return err
 	}
-	_, _, uncovered := s.coverBinds(n)
-	failed := errors.Join(uncovered, s.makeReadOnly())
+	_, _, unsealed := s.sealBinds(n)
+	failed := errors.Join(unsealed, s.makeReadOnly())
 	for _, root := range s.layers {
 		failed = errors.Join(failed, spoilWorkDir(filepath.Join(root, "../work")))
 	}
@@ -160,13 +172,13 @@ func Unseal(n *transit.Note) error {
 	if err != nil {
 		return err
 	}
-	failed := s.uncoverBinds(n)
+	failed := s.unsealBinds(n)
 	for _, root := range s.layers {
 		failed = errors.Join(failed, setMount(unix.AT_FDCWD, root, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
 	}
 	for i, dir := range s.volumes {
 		m := s.mountAt(dir)
-		if m != nil && strings.HasPrefix(m.Options+",", "ro,") && strings.HasSuffix(m.Root, "/"+n.Volumes[i].Name+"/_data") {
+		if m != nil && isReadOnly(m) && strings.HasSuffix(m.Root, "/"+n.Volumes[i].Name+"/_data") {
 			failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(dir, unix.MNT_DETACH)))
 		}
 	}

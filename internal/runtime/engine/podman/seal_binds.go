@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -19,30 +20,55 @@ import (
 
 // `podman cp` also writes straight to the host's directories that an ended container mounts. One that the move has copied is
 // stale, so it is covered as a volume is, until the container has been removed. One that the target shares is left alone.
+//
+// A volume with a device is treated as such a directory. Podman would take a cover for its own mount of the device, and
+// unmount the wrong one. So that mount is itself made read-only, as a layer's is.
 
-// writableBinds returns the sources of a container's bind mounts that a seal may cover.
-func (c container) writableBinds() (sources []string) {
-	for _, m := range c.Mounts {
+// noteWritable lists the paths that a seal may make read-only, apart from the task's own volumes.
+func (c container) noteWritable(n *transit.Note, noted *transit.Container) error {
+	mayWrite := func(m mount) bool {
 		var system unix.Statfs_t
-		if m.Type == "bind" && m.RW && unix.Statfs(m.Source, &system) == nil && system.Flags&unix.ST_RDONLY == 0 {
-			sources = append(sources, resolve(m.Source))
+		isHosts := m.Type == "bind" || m.Type == "volume" && !slices.Contains(volumeNames(n), m.Name)
+		return isHosts && m.RW && unix.Statfs(m.Source, &system) == nil && system.Flags&unix.ST_RDONLY == 0
+	}
+	listMounts := sync.OnceValues(func() ([]*mountinfo.Info, error) { return mountinfo.GetMounts(nil) })
+	for _, m := range c.Mounts {
+		if !mayWrite(m) {
+			continue
+		}
+		mounts, err := listMounts()
+		if err != nil {
+			return err
+		}
+		source := resolve(m.Source)
+		if m.Type == "volume" && (storage{mounts: mounts}).mountAt(source) != nil {
+			noted.WritableDevices = append(noted.WritableDevices, source)
+		} else {
+			noted.WritableBinds = append(noted.WritableBinds, source)
+		}
+		for _, below := range mountsBelow(mounts, source) {
+			if !isReadOnly(below) && !files.IsKernelType(below.FSType) {
+				noted.WritableBinds = append(noted.WritableBinds, below.Mountpoint)
+			}
 		}
 	}
-	return sources
+	return nil
 }
 
-func bindsOf(n *transit.Note) (all []string) {
+// writablePaths gathers those of a note's containers. A directory comes before the ones in it.
+func writablePaths(n *transit.Note) (binds, devices []string) {
 	for _, c := range n.Containers {
-		all = append(all, c.WritableBinds...)
+		binds = append(binds, c.WritableBinds...)
+		devices = append(devices, c.WritableDevices...)
 	}
-	slices.Sort(all) // so that a directory comes before those in it
-	return slices.Compact(all)
+	slices.Sort(binds)
+	return slices.Compact(binds), devices
 }
 
-// coverBinds returns those that it has covered, now or earlier, and what the move has copied.
-func (s storage) coverBinds(n *transit.Note) (covered []string, left files.Left, failed error) {
-	binds := bindsOf(n)
-	if len(binds) == 0 {
+// sealBinds returns the paths that it has made read-only, now or earlier, and what the move has copied.
+func (s storage) sealBinds(n *transit.Note) (sealed []string, left files.Left, failed error) {
+	binds, devices := writablePaths(n)
+	if len(binds)+len(devices) == 0 {
 		return nil, left, nil
 	}
 	ledger, err := files.LedgerOf(n.Machine, n.Task)
@@ -52,19 +78,29 @@ func (s storage) coverBinds(n *transit.Note) (covered []string, left files.Left,
 	if left, err = ledger.Left(); err != nil {
 		return nil, left, err
 	}
+	for _, path := range devices {
+		if left.Has(path) && s.mountAt(path) != nil {
+			failed = errors.Join(failed, setMount(unix.AT_FDCWD, path, unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+			sealed = append(sealed, path)
+		}
+	}
 	for _, path := range binds {
-		hasIt := func(outer string) bool { return isBelow(path, outer) }
-		wouldHide := func(m *mountinfo.Info) bool { return isBelow(m.Mountpoint, path) }
-		if !left.Has(path) || slices.ContainsFunc(covered, hasIt) || slices.ContainsFunc(s.mounts, wouldHide) {
+		if !left.Has(path) {
 			continue
 		}
 		if !s.isCovered(path) {
 			failed = errors.Join(failed, coverReadOnly(path))
 		}
-		covered = append(covered, path)
+		sealed = append(sealed, path)
 	}
-	return covered, left, failed
+	return sealed, left, failed
 }
+
+func mountsBelow(mounts []*mountinfo.Info, dir string) []*mountinfo.Info {
+	return slices.DeleteFunc(slices.Clone(mounts), func(m *mountinfo.Info) bool { return !isBelow(m.Mountpoint, dir) })
+}
+
+func isReadOnly(m *mountinfo.Info) bool { return strings.HasPrefix(m.Options+",", "ro,") }
 
 func isBelow(path, dir string) bool {
 	return path != dir && strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
@@ -73,7 +109,7 @@ func isBelow(path, dir string) bool {
 // isCovered reports whether the topmost mount at a path is read-only, and shows just the files that it hides.
 func (s storage) isCovered(path string) bool {
 	top := s.mountAt(path)
-	if top == nil || !strings.HasPrefix(top.Options+",", "ro,") {
+	if top == nil || !isReadOnly(top) {
 		return false
 	}
 	return slices.ContainsFunc(s.mounts, func(under *mountinfo.Info) bool {
@@ -82,14 +118,20 @@ func (s storage) isCovered(path string) bool {
 	})
 }
 
-// uncoverBinds undoes coverBinds. A reboot has done that already.
-func (s storage) uncoverBinds(n *transit.Note) (failed error) {
+// unsealBinds undoes sealBinds. A reboot has done that already.
+func (s storage) unsealBinds(n *transit.Note) (failed error) {
 	if !n.MaySeal || !n.Current {
 		return nil
 	}
-	for _, path := range bindsOf(n) {
+	binds, devices := writablePaths(n)
+	for _, path := range slices.Backward(binds) { // A cover takes those inside it along.
 		if s.isCovered(path) {
 			failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(path, unix.MNT_DETACH)))
+		}
+	}
+	for _, path := range devices {
+		if m := s.mountAt(path); m != nil && isReadOnly(m) {
+			failed = errors.Join(failed, setMount(unix.AT_FDCWD, path, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
 		}
 	}
 	return failed
@@ -98,15 +140,15 @@ func (s storage) uncoverBinds(n *transit.Note) (failed error) {
 // sealStoppedBinds is SealStopped for the host's directories. Others than Podman may have written there since the stop, so a
 // change counts only if the last round has missed it.
 func (s storage) sealStoppedBinds(n *transit.Note, stopped time.Time) error {
-	covered, left, err := s.coverBinds(n)
+	sealed, left, err := s.sealBinds(n)
 	if err != nil {
 		return fmt.Errorf("make the stopped containers' mounted directories read-only: %w", err)
 	}
-	if err := checkNoCopier(slices.Concat(covered, s.volumes)); err != nil {
+	if err := checkNoCopier(slices.Concat(sealed, s.volumes)); err != nil {
 		return err
 	}
-	for _, path := range covered {
-		if err := checkUnchangedSince(path, stopped, left.IsAsSent); err != nil {
+	for _, path := range sealed {
+		if err := s.checkUnchangedSince(path, stopped, left.IsAsSent); err != nil {
 			return err
 		}
 	}
