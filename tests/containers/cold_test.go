@@ -7,9 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/runtime/runc"
@@ -125,4 +128,48 @@ func TestContainersMoveThereAndBackUnderUnifiedCgroups(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARemovalThatMeetsAColdMoveFailsIfTheContainerLeaves(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ runtime, flags, command string }{
+		"podman":                {"podman", "", "podman rm --force web"},
+		"with a restart policy": {"podman", "--restart always", "podman rm --force web"},
+		"containerd":            {"containerd", "", "ctr task delete --force web"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s *site
+			var id addr.ID
+			if c.runtime == "podman" {
+				s = newPodmanSite(t, withKillableMovers)
+				id = s.a.podmanRun(strings.Fields(c.flags)...)
+			} else {
+				s, id = runtimes[c.runtime](t, withKillableMovers)
+			}
+			s.dial(id, 7)
+			s.cold = true
+			received, release := s.b.holdAt("target: received")
+			moved := s.beginMove(id, s.b)
+			received()
+			answer := s.a.begin(strings.Fields(c.command)...)
+			s.eventually("the removal waits", func() bool {
+				awaitsLock := slices.ContainsFunc(s.a.processes(c.command), isBlockedOnSharedLock)
+				return awaitsLock || c.flags == "" && must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/deleting"))) != nil
+			})
+			release()
+			s.check(moved())
+			s.refused(<-answer, "runs on another machine")
+			s.dial(id, 7).ask("up")
+			s.a.awaitEmpty()
+		})
+	}
+}
+
+// isBlockedOnSharedLock reports whether a Podman waits for a container's lock. No other wait of its is on a shared futex.
+func isBlockedOnSharedLock(p procfs.Proc) bool {
+	return slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", p.PID))), func(path string) bool {
+		call, _ := os.ReadFile(path) // The thread may have ended.
+		words := strings.Fields(string(call))
+		return len(words) > 2 && words[0] == fmt.Sprint(unix.SYS_FUTEX) && words[2] == "0x0"
+	})
 }

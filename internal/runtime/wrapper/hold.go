@@ -3,6 +3,7 @@ package wrapper
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -57,6 +58,25 @@ func inCold(ref transit.Ref, stages ...transit.Stage) bool {
 	n, _ := transit.Machine.Of(ref) // no move uses a note that cannot be read
 	return n != nil && n.Cold && n.Moving() && slices.Contains(stages, n.Stage)
 }
+
+// awaitDelete holds a delete back until a cold move has ended, or the runtime would go on to unmount or remove the files that
+// are being copied. It fails if the container has left, since its owner may have asked for the delete.
+func (r *Record) awaitDelete() error {
+	waited := inCold(r.Ref, transit.Leaving)
+	awaitCold(r.Ref, transit.Leaving)
+	// A command of Podman's may have waited too, for the lock of another that was held back here.
+	mayHaveQueued := r.Engine == transit.Podman && r.Stopping() && !r.has(deletableName)
+	if !waited && !mayHaveQueued {
+		return nil
+	}
+	if n, _ := transit.Machine.Of(r.Ref); n != nil && n.Stage == transit.Gone { // No move uses a note that cannot be read.
+		return fmt.Errorf("the container runs on another machine, as task %v, so only its old copy is removed", n.Task)
+	}
+	return nil
+}
+
+// AllowDelete comes just before the agent has Podman remove a copy that has left.
+func (r *Record) AllowDelete() error { return os.WriteFile(r.path(deletableName), nil, 0o600) }
 
 // listHeld answers containerd's ps for a container that a cold move has signalled. As it starts, containerd deletes and
 // unmounts every task that has no process. So once the container's own have ended, this one stands for them.

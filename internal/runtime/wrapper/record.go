@@ -37,6 +37,8 @@ const (
 	rootName     = "pid"      // of the first process, where the runtime's pid file does not tell
 
 	stopDueName, stopSentName = "stop-due", "stop-sent"
+
+	deletableName = "deletable" // exists once the agent is removing a copy that has left
 )
 
 // A Record is what the wrapper knows of a container, from its creation to its deletion.

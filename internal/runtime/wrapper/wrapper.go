@@ -301,7 +301,9 @@ func (c call) answerForStandIn(r *Record) error {
 
 func (c call) delete(r *Record) error {
 	_ = os.WriteFile(r.path(deletingName), nil, 0o600) // a full /run must not prevent a delete
-	awaitCold(r.Ref, transit.Leaving)                  // or the runtime would go on to unmount or remove the files that are being copied
+	if err := r.awaitDelete(); err != nil {
+		return err
+	}
 	// Without its stand-in, a container has exited for all that its runtime knows.
 	if r.Arrived && (r.Waiting() || r.StandIn() == 0) {
 		if err := r.End(context.Background()); err != nil {

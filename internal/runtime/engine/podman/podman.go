@@ -352,6 +352,9 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 		return err
 	}
 	for _, id := range slices.Backward(ids(n)) {
+		if record, err := wrapper.Find(n.Container(id).Ref); err == nil {
+			_ = record.AllowDelete() // Without that, Podman reports a failure, and still removes the container.
+		}
 		if err := e.remove(ctx, id); err != nil {
 			return err
 		}
