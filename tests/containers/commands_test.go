@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/tests/known"
 )
 
 // These tests give Podman commands in mid-move, and check each answer against the copy that lives.
@@ -328,4 +330,51 @@ func TestACopyIntoAnyCopiedMountFailsOrIsKept(t *testing.T) {
 	holder.awaitSettled()
 	hasOwnMounts(s.a)
 	holder.restartsWell()
+}
+
+func TestAnEditOfTheRecordDuringAMoveIsKept(t *testing.T) {
+	t.Parallel()
+	for name, commands := range map[string]struct{ edit, show string }{
+		"podman":     {"podman rename $(podman ps --quiet) $0", "podman ps --format {{.Names}}"},
+		"containerd": {"ctr container label web mood=$0", "ctr container info web"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, id := runtimes[name](t, withKillableMovers)
+			s.dial(id, 7)
+			for _, value := range []string{"live", "cold"} {
+				s.cold = value == "cold"
+				from := s.a
+				if s.cold {
+					from = s.b
+				}
+				to := s.other(from)
+				preparing, release := from.holdAt("mover: prepare the checkpoint")
+				moved := s.beginMove(id, to)
+				preparing()
+				from.run("sh", "-c", commands.edit, "edited-"+value)
+				release()
+				s.refused(moved(), "name or labels changed")
+				to.awaitEmpty()
+				s.move(id, to)
+				to.prints("edited-"+value, strings.Fields(commands.show)...)
+				from.awaitEmpty()
+			}
+		})
+	}
+}
+
+func TestARenameAfterTheLastRoundFailsOrIsKept(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun()
+	s.dial(id, 7)
+	restored, release := s.b.holdAt("target: completed")
+	moved := s.beginMove(id, s.b)
+	restored()
+	_, refusal := s.a.try("podman", "rename", "web", "late")
+	release()
+	var undone error
+	if moved() == nil && refusal == nil && s.b.run("podman", "ps", "--format", "{{.Names}}") != "late" {
+		undone = errors.New("the rename succeeded, and the container has its old name")
+	}
+	known.Fails(t, "move-undoes-a-podman-rename", undone)
 }

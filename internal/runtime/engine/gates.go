@@ -203,6 +203,7 @@ func (m *Mover) releaseCopiesIfLost(t mover.Task, h *commandHold) {
 
 // endHold follows the move's outcome, whose note has opened the gates.
 func (m *Mover) endHold(t mover.Task) {
+	m.exported.Delete(t.Token)
 	if found, has := m.commandHolds.LoadAndDelete(t.Token); has {
 		found.(*commandHold).end()
 	}

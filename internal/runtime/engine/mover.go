@@ -76,6 +76,8 @@ type Mover struct {
 	discarding sync.Map
 	// commandHolds has, by token, the *commandHold of each copy that is about to freeze, or has frozen.
 	commandHolds sync.Map
+	// exported has, by token, the exportedRecord of each copy that is leaving.
+	exported sync.Map
 }
 
 // NewMover returns a mover, whose Tend must run.
@@ -198,6 +200,9 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 	if err := m.Inner.PrepareCheckpoint(ctx, t, preface); err != nil {
 		return err
 	}
+	if err := m.checkUnedited(ctx, t, editsTimeout); err != nil {
+		return err
+	}
 	return m.quiesce(ctx, t, p.Note)
 }
 
@@ -238,6 +243,9 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 	if err := m.notes.Save(n); err != nil {
 		return p, err
 	}
+	if err := m.noteEditable(ctx, n); err != nil {
+		return p, err
+	}
 	records, err := m.engine(n.Engine(), turn).Export(ctx, n)
 	return parcel[any]{n, records}, err
 }
@@ -250,7 +258,12 @@ func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 	if err := m.confirmHold(ctx, t); err != nil {
 		return err
 	}
+	edited := make(chan error, 1)
+	go func() { edited <- m.checkUnedited(ctx, t, frozenEditsTimeout) }() // beside the last round, so that the freeze is no longer
 	if err := m.Inner.Checkpoint(ctx, t, state); err != nil {
+		return err
+	}
+	if err := <-edited; err != nil {
 		return err
 	}
 	return m.fixGates(t)
@@ -262,6 +275,9 @@ func (m *Mover) checkpointCold(ctx context.Context, t mover.Task, state io.Write
 	}
 	stopped := time.Now()
 	if err := m.Inner.Checkpoint(ctx, t, state); err != nil {
+		return err
+	}
+	if err := m.checkUnedited(ctx, t, editsTimeout); err != nil {
 		return err
 	}
 	n, err := m.notes.Get(t.Token)
