@@ -173,3 +173,24 @@ func isBlockedOnSharedLock(p procfs.Proc) bool {
 		return len(words) > 2 && words[0] == fmt.Sprint(unix.SYS_FUTEX) && words[2] == "0x0"
 	})
 }
+
+func TestAnAbortedColdMoveForgetsTheHealthChecksThatItsStopFailed(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "1000", "--health-cmd", "[ ! -e /tmp/signalled ]", "--health-interval", "disable",
+		"--health-timeout", "1h", "--health-retries", "2", "--health-on-failure", "kill")
+	s.dial(id, 7).do(": >/tmp/linger", "")
+	s.cold = true
+	moved := s.beginMove(id, s.b)
+	s.a.prints("signalled", "podman", "exec", "web", "ls", "/tmp")
+	failCheck := func() {
+		_, err := s.a.try("podman", "healthcheck", "run", "web")
+		s.refused(err, "exit status 1")
+	}
+	failCheck()
+	s.cancelMove(id)
+	s.check(os.Remove(s.a.rootWith("/tmp/linger") + "/tmp/linger"))
+	s.aborted(moved())
+	s.a.awaitSettled()
+	failCheck()
+	s.equal("its state", s.a.inspect("web", "{{.State.Status}} {{.State.Health.FailingStreak}}"), "running 1")
+}

@@ -3,9 +3,11 @@ package podman
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 )
 
@@ -49,4 +51,36 @@ func systemd(ctx context.Context, tool string, args ...string) ([]byte, error) {
 		return nil, fmt.Errorf("schedule a health check: %s: %w: %.400s", tool, err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	return bytes.TrimSpace(out), nil
+}
+
+// forgetFailures ends the streak of failed health checks that a cold move's stop has caused. Podman keeps it through a start,
+// so the next failure, which a server that is starting usually has, would count as the last one allowed.
+func (e Engine) forgetFailures(ctx context.Context, c container) error {
+	if c.State.Health.FailingStreak == 0 {
+		return nil
+	}
+	path := filepath.Join(c.Config.HealthLogDestination, c.ID+"-healthcheck.log")
+	if !filepath.IsAbs(path) { // The setting is a word, or this Podman has none.
+		runRoot, err := e.survey(ctx, "info", "--format", "{{.Store.RunRoot}}/{{.Store.GraphDriverName}}-containers")
+		if err != nil {
+			return err
+		}
+		path = filepath.Join(string(bytes.TrimSpace(runRoot)), c.ID, "healthcheck.log")
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var health map[string]any
+	if err := json.Unmarshal(text, &health); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	health["FailingStreak"] = 0
+	if text, err = json.Marshal(health); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }

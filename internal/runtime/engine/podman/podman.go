@@ -96,6 +96,7 @@ type container struct {
 		Status    string
 		Pid       int
 		StartedAt time.Time
+		Health    struct{ FailingStreak int }
 	}
 	Config struct {
 		Labels        map[string]string
@@ -104,6 +105,8 @@ type container struct {
 		CreateCommand []string
 		Secrets       []struct{ Name string }
 		Healthcheck   healthcheck
+		// HealthLogDestination is a directory, or a word for the usual place.
+		HealthLogDestination string
 	}
 	HostConfig struct {
 		AutoRemove bool
@@ -447,5 +450,11 @@ func (c container) stop(ctx context.Context, noted *transit.Container) error {
 // Start implements engine.Engine.
 func (e Engine) Start(ctx context.Context, n *transit.Note) error {
 	due := slices.DeleteFunc(ids(n), func(id string) bool { return n.Container(id).Spared })
+	if n.Cold {
+		stopped, _ := inspect[container](ctx, e, "container", due...) // The start meets any failure again.
+		for _, c := range stopped {
+			_ = e.forgetFailures(ctx, c) // A failure is no reason to leave the container stopped.
+		}
+	}
 	return e.do(ctx, append([]string{"start"}, due...)...)
 }
