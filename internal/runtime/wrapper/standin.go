@@ -186,6 +186,7 @@ func standIn(dir string) error {
 	if _ = conn.Close(); err != nil || root == 0 {
 		return err
 	}
+	go r.killAtDeadline(root)
 	blendIn(root)
 	code, err := awaitExit(root)
 	if err == nil {

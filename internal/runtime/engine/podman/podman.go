@@ -101,6 +101,7 @@ type container struct {
 	Config struct {
 		Labels        map[string]string
 		StopTimeout   int
+		Timeout       int
 		StopSignal    any // a number before Podman 5
 		CreateCommand []string
 		Secrets       []struct{ Name string }

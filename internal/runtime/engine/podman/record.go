@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ type record struct {
 	// Dump is Podman's own form of it. Config is what Podman made of that for runc, which a restore does not do again.
 	Dump   json.RawMessage `json:"dump"`
 	Config json.RawMessage `json:"config"`
+	// TimeLeft is what remains of its --timeout, in a live move. An agent of 0.7 neither sends nor reads it.
+	TimeLeft *time.Duration `json:"timeLeft,omitempty"`
 }
 
 type image struct {
@@ -93,9 +96,27 @@ func (e Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		if !n.Cold {
+			if one.TimeLeft, err = c.timeLeft(); err != nil {
+				return nil, err
+			}
+		}
 		r.Containers = append(r.Containers, one)
 	}
 	return r, nil
+}
+
+// timeLeft returns nil for a container that has no --timeout.
+func (c container) timeLeft() (*time.Duration, error) {
+	if c.Config.Timeout == 0 {
+		return nil, nil
+	}
+	record, err := wrapper.Find(transit.Ref{Engine: transit.Podman, ID: c.ID})
+	if err != nil {
+		return nil, err
+	}
+	left, err := record.TimeLeft(time.Duration(c.Config.Timeout) * time.Second)
+	return &left, err
 }
 
 // export begins a checkpoint, whose first step writes the record to the bundle. perch-runc refuses the next.
@@ -268,6 +289,11 @@ func (e Engine) create(ctx context.Context, n *transit.Note, c record, r records
 	standIn, err := wrapper.Find(n.Containers[at].Ref)
 	if err != nil {
 		return err
+	}
+	if c.TimeLeft != nil {
+		if err := standIn.SetTimeLeft(*c.TimeLeft); err != nil {
+			return err
+		}
 	}
 	local, err := standIn.Config()
 	if err := cmp.Or(err, made[0].checkPaths(n, c.Bundle, config)); err != nil {
