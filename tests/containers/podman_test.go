@@ -169,3 +169,18 @@ func TestAllOfANetworkNamespaceMovesUnderPodman(t *testing.T) {
 		})
 	}
 }
+
+func TestALogAtAChosenPathMovesAndOverwritesNothing(t *testing.T) {
+	s := newPodmanSite(t)
+	s.b.run("sh", "-c", "echo anothers >/var/lib/web.log")
+	id := s.a.podmanRun("--log-opt", "path=/var/lib/web.log")
+	sh := s.dial(id, 7)
+	s.a.prints("serving", "podman", "logs", "web")
+	s.move(id, s.b)
+	sh.do("echo later >/proc/1/fd/1", "")
+	s.b.prints("later", "podman", "logs", "web")
+	s.equal("its log", s.b.run("podman", "logs", "web"), "serving\nlater")
+	s.a.awaitEmpty()
+	s.equal("the target's file at that path", s.b.run("cat", "/var/lib/web.log"), "anothers")
+	s.equal("the lines in the source's", s.a.run("grep", "-c", "serving", "/var/lib/web.log"), "1")
+}

@@ -85,7 +85,7 @@ type Container struct {
 	WritableBinds []string `json:"writableBinds,omitempty"`
 	// WritableDevices are the paths at which Podman has mounted the devices of the volumes that the container may write.
 	WritableDevices []string `json:"writableDevices,omitempty"`
-	// Log is the file of its output, if that is removed with it.
+	// Log is the file of its output, if it has one. At the target, that is removed with it.
 	Log string `json:"log,omitempty"`
 
 	// Name is its name in a Kubernetes pod, and Was the id that it has at the source if it gets another here.

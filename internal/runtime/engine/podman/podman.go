@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -306,10 +307,24 @@ func (c container) describe(n *transit.Note, config *specs.Spec) transit.Contain
 			d.Volumes = append(d.Volumes, m.Destination)
 		}
 	}
-	if log := c.HostConfig.LogConfig; log.Type == "k8s-file" && filepath.Dir(log.Path) == c.StaticDir {
-		d.Log = log.Path
-	}
+	d.Log = c.logFile()
 	return d
+}
+
+// logFile returns the file that `podman logs` reads, if there is one. A container that Podman restores logs at the usual path,
+// whatever its --log-opt said, so the copy of a chosen path overwrites nothing on the target.
+func (c container) logFile() string {
+	log := c.HostConfig.LogConfig
+	if log.Type != "k8s-file" {
+		return ""
+	}
+	if filepath.Dir(log.Path) == c.StaticDir {
+		return log.Path
+	}
+	if info, err := os.Stat(log.Path); err != nil || !info.Mode().IsRegular() { // Then `podman logs` shows nothing here either.
+		return ""
+	}
+	return resolve(log.Path)
 }
 
 func isPrivate(n *transit.Note, path string) bool {

@@ -313,6 +313,9 @@ func (c container) checkPaths(n *transit.Note, bundle string, config *specs.Spec
 	if c.StaticDir != bundle {
 		return errOtherPaths(bundle)
 	}
+	if log := c.logFile(); log != "" && filepath.Dir(log) != c.StaticDir {
+		return fmt.Errorf("the target's Podman would log to %s, which may be another's", log)
+	}
 	for _, m := range config.Mounts {
 		elsewhere := func(v mount) bool {
 			return v.Type == "volume" && v.Destination == m.Destination && v.Source != m.Source
