@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -155,6 +156,35 @@ func runsBareAndRemoves(args []string, id string) bool {
 	}
 	at := slices.Index(rest[1:], id)
 	return at == 0 || at == 1 && !hasFlag(flags[end-1:], "rm", "rootfs") // any other may have taken a value
+}
+
+// isOnlooker reports whether a process is a ctr that only shows things, and so deletes nothing however late it hears of an exit.
+func isOnlooker(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	args, _ := process.CmdLine() // A process that has ended has none.
+	return onlyLooks(args)
+}
+
+// onlyLooks reads `ctr FLAG... COMMAND [VERB]`. Each of those flags but --debug takes a value.
+func onlyLooks(args []string) bool {
+	if len(args) == 0 || filepath.Base(args[0]) != "ctr" {
+		return false
+	}
+	args = args[1:]
+	for len(args) > 1 && strings.HasPrefix(args[0], "-") {
+		if strings.Contains(args[0], "=") || hasFlag(args[:1], "debug") {
+			args = args[1:]
+		} else {
+			args = args[2:]
+		}
+	}
+	if len(args) > 0 && (args[0] == "events" || args[0] == "event") {
+		return true
+	}
+	return len(args) > 1 && args[0] != "run" && slices.Contains([]string{"list", "ls", "info", "ps", "metrics"}, args[1])
 }
 
 func removes(arg string) bool {

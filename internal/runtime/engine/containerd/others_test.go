@@ -40,3 +40,21 @@ func TestCtrRemovesAContainerThatHasNoImage(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACtrThatShowsThingsIsAnOnlooker(t *testing.T) {
+	for line, want := range map[string]bool{
+		"ctr events":                        true,
+		"/usr/bin/ctr --debug -n ns events": true,
+		"ctr --address=/run/s task list":    true,
+		"ctr -n events run box db":          false,
+		"ctr run ls db":                     false,
+		"ctr task start events":             false,
+		"ctr task attach ls":                false,
+		"ctr -n ns":                         false,
+		"supervisor events":                 false,
+	} {
+		if got := onlyLooks(strings.Fields(line)); got != want {
+			t.Errorf("%s: %v", line, got)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func connections(path string) (map[connection]bool, error) {
 		}
 		c, behind := clientOn(fd, name)
 		_ = unix.Close(fd)
-		if c.inode != 0 && int(c.pid) != os.Getpid() {
+		if c.inode != 0 && int(c.pid) != os.Getpid() && (!behind || !isOnlooker(int(c.pid))) {
 			all[c] = behind
 		}
 	}
