@@ -33,6 +33,8 @@ type eviction struct {
 	byName bool
 	dryRun bool
 	user   string
+	// byKubectl says that the evictor is kubectl drain, as far as the request shows.
+	byKubectl bool
 }
 
 func parseEviction(r admission.Request) (eviction, error) {
@@ -44,8 +46,14 @@ func parseEviction(r admission.Request) (eviction, error) {
 	e.Preconditions = cmp.Or(e.Preconditions, &metav1.Preconditions{})
 	e.byName = e.Preconditions.UID == nil || body.Annotations[pinnedKey] != ""
 	e.dryRun = len(e.DryRun) > 0 || r.DryRun != nil && *r.DryRun
+	// An admission request has no user agent. But the API server names the manager of the body's fields after that agent, and
+	// kubectl drain always sends the field deleteOptions.
+	e.byKubectl = slices.ContainsFunc(body.ManagedFields, func(f metav1.ManagedFieldsEntry) bool { return slices.Contains(kubectlNames, f.Manager) })
 	return e, nil
 }
+
+// kubectlNames are those of the programs that have kubectl's drain, which has no limit.
+var kubectlNames = []string{"kubectl", "kubectl.exe", "oc"}
 
 // pinEviction ties an eviction by name to the record that has the name now. Otherwise, if the API server were slow, the
 // eviction could delete the pod after its second hop had given it that name back.
@@ -99,15 +107,19 @@ func isHarmless(e eviction, old *corev1.Pod, m *api.PodMove) bool {
 	return lingers(old) && !mayMeetASuccessor && !mayDeleteDependents && e.Preconditions.ResourceVersion == nil
 }
 
-// onlyDelaysADrain recognises kubectl drain, which after a success waits out the minute for which a token keeps the old
-// record, and takes "not found" for done. A person has then asked for every pod of a cordoned node, so no limit is at stake.
+// onlyDelaysADrain recognises kubectl drain, which after a success waits until the old record has gone, and takes "not found"
+// for done. A token keeps that record for a minute. Under another name, such a drain is known only by its effect: a person
+// has asked for every pod of a cordoned node, so no limit is at stake.
 func (c *Controller) onlyDelaysADrain(ctx context.Context, e eviction, old *corev1.Pod) (bool, error) {
-	if !hasToken(old) || strings.HasPrefix(e.user, "system:serviceaccount:") {
+	if !e.byKubectl && (!hasToken(old) || strings.HasPrefix(e.user, "system:serviceaccount:")) {
 		return false, nil
 	}
 	var node corev1.Node
 	if err := c.api.Get(ctx, kube.ObjectKey{Name: old.Spec.NodeName}, &node); err != nil || !node.Spec.Unschedulable {
 		return false, kube.IgnoreNotFound(err)
+	}
+	if e.byKubectl {
+		return true, nil
 	}
 	var pods corev1.PodList
 	if err := c.cache.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {

@@ -221,6 +221,20 @@ func TestTheEvictionThatMovesAPodSucceedsWhereThatIsSafe(t *testing.T) {
 	}
 }
 
+func TestOnlyKubectlIsSparedTheWaitForAnOldRecordInADrainOfSomePods(t *testing.T) {
+	for manager, code := range map[string]int32{"kubectl": 404, "descheduler": 200} {
+		inWorld(t, "ReplicaSet", func(w *world) {
+			var node corev1.Node
+			w.must(w.Get(w.Context(), kube.ObjectKey{Name: "a"}, &node))
+			node.Spec.Unschedulable = true
+			w.must(w.Update(w.Context(), &node))
+			w.must(w.Create(w.Context(), &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: "other", Name: "other"}, Spec: corev1.PodSpec{NodeName: "a"}}))
+			w.evictor = "system:serviceaccount:tools:maintenance"
+			w.evicts(key.Name, `{"metadata": {"managedFields": [{"manager": "`+manager+`"}]}, "deleteOptions": {}}`, code, "has moved")
+		})
+	}
+}
+
 func TestAnEvictionWithAPolicyOfItsOwnSparesWhatThePodOwns(t *testing.T) {
 	old := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{DeletionTimestamp: new(metav1.Now()), Finalizers: []string{lingerFinalizer, metav1.FinalizerOrphanDependents}}}
 	e := eviction{DeleteOptions: metav1.DeleteOptions{Preconditions: &metav1.Preconditions{}, PropagationPolicy: new(metav1.DeletePropagationBackground)}}
