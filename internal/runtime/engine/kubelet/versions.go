@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -28,6 +29,8 @@ import (
 //  2. The target plants them beside the twin's, so that the restore finds the files that the pod holds or watches.
 //     kubelet minds only the version that ..data points at, so it leaves them alone.
 //  3. Once the pod runs, the target renews ..data and removes what it planted. The pod's watches report both.
+//
+// A volume whose two versions have the same files needs no update. There the twin's version takes the name of the pod's.
 
 const (
 	dataLink = "..data"
@@ -181,7 +184,7 @@ func plantVersions(sandboxes pod.Sandboxes, n *transit.Note, theirs map[string]v
 	return sandboxes.NotePlanted(n.Attached, planted)
 }
 
-// plant returns the name of the directory that it has made, if it has made one.
+// plant returns the name that the pod's version has in the twin's volume, if one was sent.
 func plant(volume string, v version) (string, error) {
 	if len(v) == 0 {
 		return "", nil
@@ -189,6 +192,9 @@ func plant(volume string, v version) (string, error) {
 	name := v[0].Path
 	if !versionName.MatchString(name) {
 		return "", fmt.Errorf("%q is not the name of a version", name)
+	}
+	if renamed, err := renameIfSame(volume, v); renamed || err != nil {
+		return name, err
 	}
 	root, err := os.OpenRoot(volume)
 	if err != nil {
@@ -201,6 +207,30 @@ func plant(volume string, v version) (string, error) {
 		}
 	}
 	return name, nil
+}
+
+// renameIfSame gives the twin's version the name of the pod's, if they have the same files. The mounts of subPaths follow it.
+func renameIfSame(volume string, pods version) (renamed bool, _ error) {
+	twins, err := readVersion(volume)
+	if err != nil || len(twins) == 0 {
+		return false, err
+	}
+	from, to := twins[0].Path, pods[0].Path
+	isSame := func(a, b versionEntry) bool {
+		samePath := strings.TrimPrefix(a.Path, from) == strings.TrimPrefix(b.Path, to)
+		return samePath && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && bytes.Equal(a.Content, b.Content)
+	}
+	if !slices.EqualFunc(twins, pods, isSame) {
+		return false, nil
+	}
+	err = os.Rename(filepath.Join(volume, from), filepath.Join(volume, to))
+	if errors.Is(err, fs.ErrNotExist) { // kubelet has just replaced it.
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, replaceDataLink(volume, from, to)
 }
 
 func (e versionEntry) create(root *os.Root) (err error) {
@@ -225,29 +255,35 @@ func announceVersions(sandboxes pod.Sandboxes, sandbox string) error {
 		return err
 	}
 	for volume, name := range planted {
-		if err := renewDataLink(volume); err != nil {
-			return err
-		}
-		if name == "" {
-			continue
-		}
-		if err := os.RemoveAll(filepath.Join(volume, name)); err != nil {
+		if err := announceVersion(volume, name); err != nil {
 			return err
 		}
 	}
 	return sandboxes.ForgetPlanted(sandbox)
 }
 
-// renewDataLink replaces ..data with a link that says the same.
-func renewDataLink(volume string) error {
-	link, spare := filepath.Join(volume, dataLink), filepath.Join(volume, "..data_moved")
-	name, err := os.Readlink(link)
-	if errors.Is(err, fs.ErrNotExist) { // The volume has no files, or the pod has been deleted.
-		return nil
-	}
-	if err != nil {
+func announceVersion(volume, planted string) error {
+	present, err := os.Readlink(filepath.Join(volume, dataLink))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // or else the volume has no files, or the pod has been deleted
 		return err
 	}
+	if present == planted { // Nothing has changed for the pod.
+		return nil
+	}
+	if present != "" {
+		if err := replaceDataLink(volume, present, present); err != nil {
+			return err
+		}
+	}
+	if planted == "" {
+		return nil
+	}
+	return os.RemoveAll(filepath.Join(volume, planted))
+}
+
+// replaceDataLink points ..data at a version, unless kubelet has changed it from what was expected.
+func replaceDataLink(volume, expected, name string) error {
+	link, spare := filepath.Join(volume, dataLink), filepath.Join(volume, "..data_moved")
 	if err := os.RemoveAll(spare); err != nil {
 		return err
 	}
@@ -262,7 +298,7 @@ func renewDataLink(volume string) error {
 	if err != nil {
 		return err
 	}
-	if replaced != name {
+	if replaced != expected {
 		return os.Rename(spare, link)
 	}
 	return os.Remove(spare)

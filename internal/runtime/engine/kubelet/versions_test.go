@@ -85,6 +85,25 @@ func TestAPodHearsOfItsTwinsVolumesAsOfAnUpdate(t *testing.T) {
 	}
 }
 
+func TestAVolumeThatIsTheSameForTheTwinKeepsItsPaths(t *testing.T) {
+	source, _ := podWith(t, "kubernetes.io~projected", earlier, "the same")
+	twin, volume := podWith(t, "kubernetes.io~projected", later, "the same")
+	sandboxes := pod.Sandboxes(t.TempDir())
+	sent, err := exportVersions(t.Context(), source)
+	check(t, err, sandboxes.Expect(twin.Attached, &pod.Arrival{}), plantVersions(sandboxes, twin, sent))
+	events := watch(t, volume, unix.IN_MOVED_TO|unix.IN_DELETE)
+	check(t, announceVersions(sandboxes, twin.Attached))
+	heard := events()
+	for _, name := range []string{earlier, dataLink} {
+		if content, err := os.ReadFile(filepath.Join(volume, name, "sub", "token")); string(content) != "the same" {
+			t.Errorf("through %s it reads %q: %v", name, content, err)
+		}
+	}
+	if left, err := os.ReadDir(volume); len(left) != 2 || len(heard) > 0 {
+		t.Errorf("it has heard %q, and the volume has %v: %v", heard, left, err)
+	}
+}
+
 // A source of 0.6 sends no versions.
 func TestAPodHearsOfItsTwinsVolumesThoughNoneWasSent(t *testing.T) {
 	twin, volume := podWith(t, "kubernetes.io~projected", later, "the twin's")
