@@ -195,6 +195,9 @@ func (c call) create(r, known *Record) (err error) {
 	if err := rejoinSharedMemory(config, r.Bundle, siblings); err != nil {
 		return err
 	}
+	if r.Pod != nil {
+		_ = pod.Machine.NoteGroups(r.Pod, config) // runc reports a mount that has gone, and a full /run fails the next step.
+	}
 	r.prepareSalvage(config)
 	if err := errors.Join(bypassStandIn(config, r.Bundle), r.save(config)); err != nil {
 		return err

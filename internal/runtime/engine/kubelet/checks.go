@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,16 @@ func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
 		}
 	}
 	return nil
+}
+
+// checkClaimRoots fails if the start of a twin would widen the modes of the pod's files. The controller asks before it makes one.
+func checkClaimRoots(n *transit.Note) error {
+	root, err := pod.Machine.ChangedRoot(n.Attached)
+	if root == "" {
+		return err
+	}
+	return fmt.Errorf("the root of its volume %s no longer has the group or mode of its fsGroup, so its twin's kubelet would widen "+
+		"the modes of all the files there; keep private files in a subdirectory", filepath.Base(strings.TrimSuffix(root, "/mount")))
 }
 
 // checkSystemV fails if several containers would each restore the objects of the pod's IPC namespace.

@@ -73,7 +73,7 @@ func (e Engine) Describe(_ context.Context, n *transit.Note) (transit.Facts, err
 	} else if err := fill(n, all); err != nil {
 		return facts, err
 	}
-	return facts, errors.Join(checkSystemV(all), checkNodeFilesUnused(n, all))
+	return facts, errors.Join(checkSystemV(all), checkNodeFilesUnused(n, all), checkClaimRoots(n))
 }
 
 // Names implements engine.Engine.
