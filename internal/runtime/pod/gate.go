@@ -61,35 +61,46 @@ func (s Sandboxes) NoteTask(sandbox string, task addr.ID) error {
 	return nil
 }
 
-// Silent returns the tasks that cannot answer in their sandboxes, since they may be frozen or have yet to arrive.
-func (s Sandboxes) Silent() (tasks []addr.ID, failed error) {
+// A Silence names a task that cannot answer in its sandbox, since it may be frozen or has yet to arrive.
+type Silence struct {
+	Task addr.ID
+	// AwaitsReadyPod says that the sandbox is a twin's, and that each of the pod's containers was ready.
+	AwaitsReadyPod bool
+}
+
+// Silent returns the node's.
+func (s Sandboxes) Silent() (all []Silence, failed error) {
 	entries, failed := os.ReadDir(string(s))
 	if errors.Is(failed, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, e := range entries {
-		if task, err := s.silent(e.Name()); task != 0 {
-			tasks = append(tasks, task)
+		if silence, err := s.silent(e.Name()); silence.Task != 0 {
+			all = append(all, silence)
 		} else if !errors.Is(err, fs.ErrNotExist) { // or it has just been forgotten
 			failed = errors.Join(failed, err)
 		}
 	}
-	return tasks, failed
+	return all, failed
 }
 
-func (s Sandboxes) silent(sandbox string) (addr.ID, error) {
-	if arrival, err := s.Expected(sandbox); err != nil {
-		return 0, err
-	} else if arrival != nil {
-		return arrival.Task, nil
-	} else if closed, err := s.IsClosed(sandbox); !closed || err != nil {
-		return 0, err
+func (s Sandboxes) silent(sandbox string) (Silence, error) {
+	arrival, err := s.Expected(sandbox)
+	if err != nil {
+		return Silence{}, err
+	}
+	if arrival != nil {
+		return Silence{Task: arrival.Task, AwaitsReadyPod: len(arrival.Unready) == 0}, nil
+	}
+	if closed, err := s.IsClosed(sandbox); !closed || err != nil {
+		return Silence{}, err
 	}
 	address, err := os.Readlink(s.path(sandbox, taskName))
 	if err != nil {
-		return 0, err
+		return Silence{}, err
 	}
-	return addr.ParseID(address)
+	task, err := addr.ParseID(address)
+	return Silence{Task: task}, err
 }
 
 // IsClosed reports whether a sandbox's gate is, and so whether its pod may be frozen.

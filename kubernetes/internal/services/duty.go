@@ -29,13 +29,17 @@ type duty struct {
 	seen    time.Time // when that changed, by the standby's own clock
 }
 
-// A will tells the standby how to excuse the node's pods if the agent is away too.
+// A will tells the standby how to excuse the node's pods.
 type will struct {
 	// Covered has the pods that it speaks for, which are those that had addresses.
 	Covered []netip.Addr `json:"covered"`
-	// Ports are to be diverted, and Failing has the host and subject of each probe that must fail there.
+	// Ports are to be diverted if the agent is away too, and Failing has the host and subject of each probe that must fail there.
 	Ports   []netip.AddrPort `json:"ports"`
 	Failing [][2]string      `json:"failing"`
+	// Unready has, for each pod with an unready container, the ports to divert if the pod is frozen or has yet to arrive.
+	// UnreadyProbes is Failing for those ports. A perch-services of 0.7 writes neither.
+	Unready       map[netip.Addr][]uint16 `json:"unready,omitempty"`
+	UnreadyProbes [][2]string             `json:"unreadyProbes,omitempty"`
 }
 
 func openDuty(s pod.Sandboxes) (*duty, error) {

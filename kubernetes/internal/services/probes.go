@@ -96,15 +96,52 @@ func willFor(pods []corev1.Pod) (w will) {
 	}
 	var s substitute
 	w.Ports = slices.SortedFunc(maps.Keys(s.routes(started, func() (map[string]bool, error) { return running, nil }, true)), netip.AddrPort.Compare)
+	w.Failing = s.failing()
+	w.noteUnready(pods)
+	slices.SortFunc(w.Covered, netip.Addr.Compare) // In one order, the will is written only when it has changed.
+	return w
+}
+
+// noteUnready adds what this process would do for the pods that have unready containers, if they could not answer.
+func (w *will) noteUnready(pods []corev1.Pod) {
+	var unready []corev1.Pod
+	w.Unready = map[netip.Addr][]uint16{}
+	for _, p := range pods {
+		ip, _ := netip.ParseAddr(p.Status.PodIP)
+		arrival, _ := pod.ParseArrival(p.Annotations[pod.ArrivalKey]) // which only a twin has
+		isFailing := func(probe networkProbe) bool { return probe.failing }
+		if !addr.Prefix().Contains(ip) || p.DeletionTimestamp != nil || !slices.ContainsFunc(networkProbes(&p, arrival), isFailing) {
+			continue
+		}
+		p.Annotations = map[string]string{api.MovingKey: p.Name, pod.ArrivalKey: p.Annotations[pod.ArrivalKey]}
+		unready, w.Unready[ip] = append(unready, p), nil
+	}
+	var s substitute
+	noneRuns := func() (map[string]bool, error) { return nil, nil }
+	for _, at := range slices.SortedFunc(maps.Keys(s.routes(unready, noneRuns, false)), netip.AddrPort.Compare) {
+		w.Unready[at.Addr()] = append(w.Unready[at.Addr()], at.Port())
+	}
+	w.UnreadyProbes = s.failing()
+}
+
+// failing lists, in order, the host and subject of each probe that routes has decided to fail.
+func (s *substitute) failing() (all [][2]string) {
 	for q, passes := range *s.passes.Load() {
 		if !passes {
-			w.Failing = append(w.Failing, [2]string{q.host, q.subject})
+			all = append(all, [2]string{q.host, q.subject})
 		}
 	}
-	// In one order, the will is written only when it has changed.
-	slices.SortFunc(w.Covered, netip.Addr.Compare)
-	slices.SortFunc(w.Failing, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
-	return w
+	slices.SortFunc(all, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	return all
+}
+
+// failOnly has it pass every other probe.
+func (s *substitute) failOnly(failing [][2]string) {
+	passes := map[question]bool{}
+	for _, q := range failing {
+		passes[question{q[0], q[1]}] = false
+	}
+	s.passes.Store(&passes)
 }
 
 // asStarted returns a pod as it will be once all its containers have started, which may be before the will is read.

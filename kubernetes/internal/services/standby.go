@@ -46,12 +46,28 @@ func attachedPods(machine *records.Machine) (all []netip.Addr, _ error) {
 	return all, err
 }
 
+// substitutes are a standby's, one for each thing that it may know of a pod.
+type substitutes struct {
+	// passing answers for a twin whose pod was ready.
+	passing *substitute
+	// willed answers as the will says, for a pod that is only cut off.
+	willed *substitute
+	// unsure answers for any other. It leaves an HTTP probe's last result standing. A probe of another kind must pass or fail,
+	// and may be a liveness probe, so it passes unless the will has it failing.
+	unsure *substitute
+}
+
 func (b standby) run(ctx context.Context) error {
-	s, err := newSubstitute()
-	if err != nil {
-		return err
+	var s substitutes
+	for _, each := range []**substitute{&s.passing, &s.willed, &s.unsure} {
+		made, err := newSubstitute()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = made.Close() }()
+		*each = made
 	}
-	defer func() { _ = s.Close() }()
+	s.unsure.abstains.Store(true)
 	d, err := newDetour(b.cgroup, b.prober)
 	if err != nil {
 		return err
@@ -100,33 +116,46 @@ func (b standby) isSpare(name string) bool {
 }
 
 // routes returns all that it could work out, even with an error.
-func (b standby) routes(duty *duty, s *substitute) (map[netip.AddrPort]netip.AddrPort, error) {
-	routes, passes := map[netip.AddrPort]netip.AddrPort{}, map[question]bool{}
-	defer s.passes.Store(&passes)
+func (b standby) routes(duty *duty, s substitutes) (map[netip.AddrPort]netip.AddrPort, error) {
+	routes := map[netip.AddrPort]netip.AddrPort{}
 	away := b.agentIsAway()
 	taken, unknown := duty.isTaken()
 	if taken {
 		return routes, unknown
 	}
-	silent, unlisted := b.sandboxes.Silent()
-	for _, task := range silent {
-		routes[netip.AddrPortFrom(task.Addr(), 0)] = s.at
-	}
-	if !away {
-		return routes, errors.Join(unknown, unlisted)
-	}
 	w, unread := duty.readWill()
-	pods, unfound := b.pods()
-	for _, ip := range pods {
-		if !slices.Contains(w.Covered, ip) {
-			routes[netip.AddrPortFrom(ip, 0)] = s.at
+	s.willed.failOnly(w.Failing)
+	s.unsure.failOnly(w.UnreadyProbes)
+	var unfound error
+	if away {
+		var pods []netip.Addr
+		pods, unfound = b.pods()
+		for _, ip := range pods {
+			if !slices.Contains(w.Covered, ip) {
+				routes[netip.AddrPortFrom(ip, anyPort)] = s.unsure.at
+			}
+		}
+		for _, at := range w.Ports {
+			routes[at] = s.willed.at
 		}
 	}
-	for _, at := range w.Ports {
-		routes[at] = s.at
-	}
-	for _, q := range w.Failing {
-		passes[question{q[0], q[1]}] = false
+	silent, unlisted := b.sandboxes.Silent()
+	for _, silence := range silent {
+		ip := silence.Task.Addr()
+		to := s.unsure.at
+		if silence.AwaitsReadyPod {
+			to = s.passing.at
+		}
+		ports, isUnready := w.Unready[ip]
+		if !isUnready || silence.AwaitsReadyPod {
+			ports = []uint16{anyPort}
+		}
+		for _, port := range ports {
+			routes[netip.AddrPortFrom(ip, port)] = to
+		}
 	}
 	return routes, errors.Join(unknown, unlisted, unread, unfound)
 }
+
+// anyPort has a detour divert all the ports of an address that have no route of their own.
+const anyPort = 0

@@ -2,6 +2,7 @@ package services
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -54,13 +55,20 @@ func connects(task addr.ID, port uint16) bool {
 	return err == nil && c.Close() == nil
 }
 
+// discarded stands for an answer whose body is cut short, which kubelet counts as neither a pass nor a failure.
+const discarded = -1
+
 // status returns 0 if there is no answer.
 func status(task addr.ID, path string) int {
 	answer, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + netip.AddrPortFrom(task.Addr(), 8080).String() + path)
 	if err != nil {
 		return 0
 	}
-	return must(answer.StatusCode, answer.Body.Close())
+	defer answer.Body.Close()
+	if _, err := io.ReadAll(answer.Body); err != nil {
+		return discarded
+	}
+	return answer.StatusCode
 }
 
 func TestTheStandbyPassesSilentPodsProbesWhileNobodyElseDoes(t *testing.T) {
@@ -104,13 +112,41 @@ func TestTheStandbyKeepsPodsAliveWithoutTheAgent(t *testing.T) {
 	n.away.Store(true)
 	n.start(t)
 	eventually(t, "only liveness passes", func() bool {
-		return status(known, "/live") == http.StatusOK && status(known, "/ready") == http.StatusServiceUnavailable && status(newer, "/any") == http.StatusOK
+		return status(known, "/live") == http.StatusOK && status(known, "/ready") == http.StatusServiceUnavailable && status(newer, "/any") == discarded
 	})
 	if connects(known, 81) {
 		t.Error("a port with no liveness probe is excused")
 	}
 	n.away.Store(false)
 	eventually(t, "probes reach the pods again", func() bool { return !connects(known, 8080) && !connects(newer, 8080) })
+}
+
+func TestTheStandbyMakesNoSilentPodReady(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	const unready, unseen, twin addr.ID = 1, 2, 3
+	connect := func(port int32) *corev1.Probe {
+		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{TCPSocket: &corev1.TCPSocketAction{Port: intstr.FromInt32(port)}}}
+	}
+	var p corev1.Pod
+	p.Name, p.Status.PodIP = "db", unready.Addr().String()
+	p.Spec.Containers = []corev1.Container{{Name: "db", LivenessProbe: connect(80), ReadinessProbe: connect(81)}}
+	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "db", Started: new(true)}}
+	n := newNode(t, cgroup, unready, unseen, twin)
+	s, services := n.sandboxes, must(openDuty(n.sandboxes))
+	must(0, errors.Join(services.take(willFor([]corev1.Pod{p})), services.Close(), s.Expect("twin", &pod.Arrival{Task: twin})))
+	for name, task := range map[string]addr.ID{"unready": unready, "unseen": unseen} {
+		must(0, errors.Join(s.NoteTask(name, task), s.CloseGate(t.Context(), name)))
+	}
+	n.start(t)
+	eventually(t, "the unready pod is kept alive", func() bool { return connects(unready, 80) })
+	if connects(unready, 81) {
+		t.Error("its readiness probe passes")
+	}
+	eventually(t, "the unseen pod keeps its last result", func() bool { return status(unseen, "/ready") == discarded })
+	eventually(t, "the twin gets ready", func() bool { return status(twin, "/ready") == http.StatusOK })
 }
 
 func TestAStandbyEndsOnlyWhenItIsSpare(t *testing.T) {

@@ -23,6 +23,8 @@ type substitute struct {
 	*http.Server
 	at     netip.AddrPort
 	passes atomic.Pointer[map[question]bool]
+	// abstains says that it neither passes nor fails an HTTP probe. kubelet discards one whose body is cut short.
+	abstains atomic.Bool
 }
 
 // A question tells apart the probes of one port. Its subject is an HTTP path or a gRPC service.
@@ -60,6 +62,10 @@ func newSubstitute() (*substitute, error) {
 		health.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), hostKey{}, r.Host)))
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if s.abstains.Load() {
+			w.Header().Set("Content-Length", "1")
+			return
+		}
 		if s.fails(question{r.Host, strings.TrimPrefix(r.RequestURI, "/")}) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
