@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/types"
@@ -83,4 +84,23 @@ func shun(affinity *corev1.NodeAffinity, nodes []string) {
 		term := corev1.NodeSelectorTerm{MatchExpressions: []corev1.NodeSelectorRequirement{notOn(nodes...)}}
 		*preferred = append(*preferred, corev1.PreferredSchedulingTerm{Weight: greatestWeight, Preference: term})
 	}
+}
+
+// failedBeforeKey lists, on a PodMove, the nodes that failed the same pod's earlier moves. Without it, each eviction would spend
+// its tries on the same few nodes. maxFailedBefore bounds the list, and so the twin's affinity.
+const failedBeforeKey, maxFailedBefore = "perch.example/failed-before", 32
+
+// shunnedBy returns the nodes that a move's twins should avoid.
+func shunnedBy(m *api.PodMove) []string {
+	before := slices.DeleteFunc(strings.Fields(m.Annotations[failedBeforeKey]), func(node string) bool { return slices.Contains(m.Status.FailedNodes, node) })
+	return append(before, m.Status.FailedNodes...)
+}
+
+// inheritFailures gives a new move the nodes that its pod's last one shunned.
+func inheritFailures(m, last *api.PodMove) {
+	nodes := shunnedBy(last)
+	if last.Spec.UID != m.Spec.UID || len(nodes) == 0 {
+		return
+	}
+	m.Annotations = map[string]string{failedBeforeKey: strings.Join(nodes[max(len(nodes)-maxFailedBefore, 0):], " ")}
 }

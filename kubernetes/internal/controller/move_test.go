@@ -200,3 +200,35 @@ func TestTheDefaultLimitGetsNoPodEvicted(t *testing.T) {
 		t.Errorf("its limit is %v, with error %v", limit, err)
 	}
 }
+
+func TestATwinThatMeetsAnotherImageIsTriedElsewhere(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.start()
+		w.run(1, nil)
+		var odd string
+		for _, p := range w.pods() {
+			if p.UID != w.holder {
+				odd, p.Status.ContainerStatuses = p.Spec.NodeName, []corev1.ContainerStatus{{Name: "db", ImageID: "sha256:other", Ready: true, Started: new(true)}}
+				w.must(w.Status().Update(w.Context(), &p))
+			}
+		}
+		w.run(30, nil)
+		if s := w.move().Status; s.Phase != api.Succeeded || !slices.Equal(s.FailedNodes, []string{odd}) {
+			w.Errorf("the move is %+v", s)
+		}
+	})
+}
+
+func TestAPodsNextMoveShunsTheNodesThatFailedItsLast(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.aborts = tries
+		w.start()
+		w.run(40, nil)
+		failed := w.move().Status.FailedNodes
+		w.evicts(key.Name, "{}", 200, "has moved")
+		preferred := w.living().Spec.Affinity.NodeAffinity.PreferredDuringSchedulingIgnoredDuringExecution
+		if len(failed) != tries || len(preferred) != 1 || !slices.Equal(preferred[0].Preference.MatchExpressions[0].Values, failed) {
+			w.Errorf("after failures on %v its twin prefers %v", failed, preferred)
+		}
+	})
+}

@@ -44,6 +44,8 @@ func (m *move) place(ctx context.Context) error {
 		m.remake()
 	case difference(m.from, m.to) != "":
 		m.giveUp(difference(m.from, m.to))
+	case differenceOfNode(m.from, m.to) != "":
+		m.tryElsewhere(differenceOfNode(m.from, m.to))
 	case hasStarted(m.to) && !isStarting(m.from):
 		return m.clearForFreeze(ctx)
 	case !isReady(m.from) && !gated(m.to) && m.to.Spec.NodeName != "": // so it may never report that it has started
@@ -65,7 +67,7 @@ func (m *move) newTwin() (*corev1.Pod, error) {
 		return nil, err
 	}
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
-	shun(twin.Spec.Affinity.NodeAffinity, m.Status.FailedNodes)
+	shun(twin.Spec.Affinity.NodeAffinity, shunnedBy(m.PodMove))
 	if !m.isLastHop() {
 		pinName(twin, m.from.Name)
 	}
@@ -85,7 +87,7 @@ func (m *move) createTwin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.labelNodes(ctx, append([]string{m.from.Spec.NodeName}, m.Status.FailedNodes...)); err != nil {
+	if err := m.labelNodes(ctx, append([]string{m.from.Spec.NodeName}, shunnedBy(m.PodMove)...)); err != nil {
 		return err
 	}
 	switch err := m.api.Create(ctx, twin); {
@@ -262,7 +264,7 @@ func containers(p *corev1.Pod) []corev1.Container {
 	return slices.Concat(p.Spec.InitContainers, p.Spec.Containers)
 }
 
-// difference says how a twin is unfit to take a pod, if that is known yet. It has passed admission anew, and tags may have moved.
+// difference says how a twin is unfit to take a pod, if that is known yet. It has passed admission anew.
 func difference(p, twin *corev1.Pod) string {
 	if !slices.EqualFunc(containers(p), containers(twin), func(a, b corev1.Container) bool { return a.Name == b.Name }) {
 		return "an admission webhook gave its twin other containers"
@@ -274,9 +276,15 @@ func difference(p, twin *corev1.Pod) string {
 			return fmt.Sprintf("a LimitRange or a webhook gave its twin's container %s a lower memory limit, of %v", c.Name, c.Resources.Limits.Memory())
 		}
 	}
+	return ""
+}
+
+// differenceOfNode is difference for what a twin on another node might not have, such as an image whose tag has moved.
+func differenceOfNode(p, twin *corev1.Pod) string {
 	if !hasStarted(twin) {
 		return ""
-	} else if twin.Status.PodIP != p.Status.PodIP {
+	}
+	if twin.Status.PodIP != p.Status.PodIP {
 		return fmt.Sprintf("%s gave its twin another address, so its CNI configuration passes no annotations", twin.Spec.NodeName)
 	}
 	for _, c := range containers(twin) {

@@ -195,6 +195,7 @@ func (c *Controller) startMove(ctx context.Context, p *corev1.Pod, last *api.Pod
 		}
 	}
 	m := &api.PodMove{ObjectMeta: metav1.ObjectMeta{Namespace: p.Namespace, Name: p.Name}, Spec: api.Spec{UID: p.UID}}
+	inheritFailures(m, last)
 	err := c.api.Create(ctx, m)
 	if apierrors.IsAlreadyExists(err) {
 		err = fmt.Errorf("the last move of a pod %s has not ended", p.Name)
