@@ -20,7 +20,14 @@ The host may have its own mount at that path. So a cover is known by what it is:
 **Cost.** The stale directory is read-only for everyone on the source, so it cannot be deleted at once. In six moves on crowded cores that lasted up to 2 s after `perch move` had returned. A container that is started on it in that time gets it read-only.
 A cold move walks those directories and `/proc` once more, which was not timed.
 
-**Still open.** A directory with another mount below it is not covered, since the cover would hide that mount (`cold-move-loses-a-podman-cp-beside-a-mount`). A recursive, private clone should mend that, and was not tried for want of time.
-Nor is a volume with a device or a driver, or anything while the cluster version is 0.7.
+## Mounts below, and volumes with a device
 
-**Tests.** The first script, also with `LIVE=1`, and `TestACopyIntoAMountedDirectoryFailsOrIsKept`.
+The first fix left out a directory with another mount below it, since a plain cover would hide that mount (`cold-move-loses-a-podman-cp-beside-a-mount`). It also left out volumes with a device.
+
+- A cover is now a recursive clone, of which only the top is read-only. Each mount below that the move has copied gets a cover of its own, and a shared one stays writable.
+- The clone is made private before it is attached. Its mounts would otherwise be peers of the originals, and the cover's removal would unmount those too.
+- A volume's device gets no cover, since Podman would unmount that in the place of its own mount. That mount is itself made read-only, as a layer's is.
+
+The source reads its table of mounts once more for each container that has a writable bind mount, before the freeze. Nothing is sealed while the cluster version is 0.7.
+
+**Tests.** Both scripts, the first also with `LIVE=1`, `TestACopyIntoAMountedDirectoryFailsOrIsKept` and `TestACopyIntoAnyCopiedMountFailsOrIsKept`.

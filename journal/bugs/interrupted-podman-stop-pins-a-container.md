@@ -11,3 +11,10 @@
 **Cost.** Two empty directories in the container's record for each such process.
 
 **Tests.** That script, and `TestAStopEndsWithTheProcessThatBeganIt`.
+
+## Still open: its cold move
+
+Such a container cannot move cold (`interrupted-podman-stop-bars-a-cold-move`). That move first opens an exec session, so that no prune can delete the stopped container, and Podman allows an exec only in the state `running`.
+
+By the sources of Podman 4.3 and 5.8, nothing but the container's end leads out of `stopping`. `ps --sync` keeps that state on purpose, and `pause`, `start` and `exec` refuse it.
+A move without the session would work, but a prune that met its abort could delete the container's only files. So the move stays refused. A live move works, and clears the state.

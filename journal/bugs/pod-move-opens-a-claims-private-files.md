@@ -8,8 +8,22 @@
 
 **Fix.** A twin with a claim and an `fsGroup` gets `fsGroupChangePolicy: OnRootMismatch`. The pod's own kubelet has made the root match, so the twin's changes nothing.
 
-**What is left.** If the pod has changed the group of the claim's root, or narrowed its mode, kubelet still widens every file. That happens as the twin starts, before any agent compares the two. The controller cannot see the root, and the source's agent does not know the `fsGroup`, so a refusal needs a new question between them. A twin without the `fsGroup` would lose it for its Secrets and emptyDirs. The script for that case is `pod-move-opens-a-claim-whose-root-is-private`.
-
 **Cost.** The pod's spec gains that field.
 
-**Tests.** `TestATwinLeavesTheModesOfAClaimsFilesAlone`, and the script.
+## A root that the pod has changed
+
+If the pod had changed the group of the claim's root, or narrowed its mode, kubelet still widened every file (`pod-move-opens-a-claim-whose-root-is-private`). That happens as the twin starts, before any agent compares the two.
+
+| Option | Verdict |
+|---|---|
+| A twin without the `fsGroup` | Its Secrets would lose that group at their next update. |
+| Widen the root while the twin starts | The running pod would see that. |
+| The controller asks the agent for the root's mode | It needs a new message, and the controller would have to know which drivers apply an `fsGroup`. |
+| **The node notes the root before the pod can change it** | Chosen. |
+
+As `perch-runc` creates a container, a root that is setgid, open to its group, and in one of the container's additional groups shows that kubelet has applied an `fsGroup`. It notes that in the sandbox (`pod/groups.go`).
+If that root has changed since, the pod has an obstacle, which the controller hears of before it makes a twin. That costs one `stat` for each writable claim, at a start and at a check.
+
+Such a pod is refused and not carried, since nothing can keep kubelet from the files. The check is missed for a pod that an older `perch-runc` started, and for a root that changes between the check and the twin's start.
+
+**Tests.** `TestATwinLeavesTheModesOfAClaimsFilesAlone`, `TestARootCountsAsChangedOnlyIfKubeletHadGivenItTheGroup`, both scripts, and `perch-drain-opens-a-claim-whose-root-is-private`.

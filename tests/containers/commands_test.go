@@ -301,7 +301,7 @@ func TestACopyIntoAnyCopiedMountFailsOrIsKept(t *testing.T) {
 	s.cancelMove(id)
 	release()
 	s.aborted(moved())
-	s.b.awaitEmpty()
+	s.b.awaitSettled()
 	s.a.awaitSettled()
 	hasOwnMounts(s.a)
 	for _, dir := range dirs {
@@ -326,8 +326,8 @@ func TestACopyIntoAnyCopiedMountFailsOrIsKept(t *testing.T) {
 	for _, path := range copied {
 		s.equal("the file that was copied", s.dial(id, 7).ask("$(ls "+path+")"), path)
 	}
-	s.other(holder).awaitEmpty()
-	holder.awaitSettled()
+	s.a.awaitSettled()
+	s.b.awaitSettled()
 	hasOwnMounts(s.a)
 	holder.restartsWell()
 }
