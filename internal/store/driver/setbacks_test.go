@@ -285,3 +285,17 @@ func TestAColdMoveReturnsToTheHostAtWhichTimeRanOutAfterOneTryAtEachOther(t *tes
 		}
 	}
 }
+
+func TestADryRunWithAPlanAsksAboutATaskThatAnotherDrainWaitsFor(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = time.Hour
+	task := r.create(1, "h0")
+	r.drain(state.StartDrain{Paused: true})
+	dryRun, err := state.NewCommand(state.KeyOf("dry"), &state.StartDrain{Selection: hosts("h0"), Mode: state.MovePlanned, Plan: state.Plan{Steps: []state.Step{{Task: task}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if preview, refusal := r.m.Preview(dryRun); preview == nil || preview.Tasks[0].Held != "" || len(preview.Waits) != 1 {
+		t.Errorf("it gave %+v and %+v", preview, refusal)
+	}
+}

@@ -16,7 +16,7 @@ type Preview struct {
 	Gateways  []HostID // those of its hosts, which others must stand in for
 	Deadline  time.Duration
 	Bandwidth uint64 // as a drain's
-	// Waits are what else the drain would wait for: the budget of hosts, and the checkpoints of lost tasks.
+	// Waits are what else the drain would wait for: another drain, the budget of hosts, and the checkpoints of lost tasks.
 	Waits []string
 
 	crowds    map[string]crowd // of its tasks' spread groups
@@ -49,7 +49,8 @@ func (h *Host) preview() PreviewHost {
 }
 
 // Preview takes a command that was made from a StartDrain. It changes nothing. It returns nil and a refusal if the
-// drain would be refused for anything but the want of a target.
+// drain would be refused for anything but the want of a target. A drain with a plan may also meet another drain, since a
+// scheduler that moves the other's tasks asks about each in this way.
 func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 	op := c.op.(*StartDrain)
 	if refusal, ok := m.lookUpNames(op, c.names); !ok {
@@ -60,6 +61,12 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 		return nil, refusal
 	}
 	p, listed := &Preview{AllowCold: d.AllowsCold(), Deadline: d.Deadline, Bandwidth: d.Bandwidth}, make(map[addr.ID]bool)
+	if refusal, ok := m.mayEnter(d, hosts); !ok && m.edition >= edition2 {
+		if d.Mode != MovePlanned || refusal.Reason != Conflict {
+			return nil, refusal
+		}
+		p.Waits = append(p.Waits, refusal.Detail)
+	}
 	for _, h := range m.hosts {
 		if h.active() && !d.has(h) && !d.rulesOut(h) {
 			p.Targets = append(p.Targets, h.preview())

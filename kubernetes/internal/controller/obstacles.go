@@ -122,8 +122,8 @@ func (c *Controller) obstacleInVolume(ctx context.Context, p *corev1.Pod, v core
 	return "", nil // The agents prove that a writable one is the same storage on both nodes.
 }
 
-// obstacleOnNode asks the agents, by a dry run of a drain that covers only this task. That is refused beside a real
-// drain, and then the move itself finds the obstacle, still before the freeze.
+// obstacleOnNode asks the agents, by a dry run of a drain that covers only this task. If that fails, the move itself
+// finds the obstacle, still before the freeze.
 func (c *Controller) obstacleOnNode(ctx context.Context, task client.Task, maxStall time.Duration) string {
 	forecast, _ := c.store.CheckDrain(ctx, client.DrainRequest{
 		Hosts: []string{task.Host}, Mode: client.MovePlanned, Plan: client.Plan{Steps: []client.Step{{ID: task.ID}}}, MaxStall: maxStall,
