@@ -151,11 +151,14 @@ func TestARemovalThatMeetsAColdMoveFailsIfTheContainerLeaves(t *testing.T) {
 			received, release := s.b.holdAt("target: received")
 			moved := s.beginMove(id, s.b)
 			received()
+			deleteWaits := func() bool { return must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/deleting"))) != nil }
+			removalWaits := deleteWaits
+			if c.flags != "" { // The removal queues behind the policy's own delete.
+				s.eventually("the restart waits", deleteWaits)
+				removalWaits = func() bool { return slices.ContainsFunc(s.a.processes(c.command), isBlockedOnSharedLock) }
+			}
 			answer := s.a.begin(strings.Fields(c.command)...)
-			s.eventually("the removal waits", func() bool {
-				awaitsLock := slices.ContainsFunc(s.a.processes(c.command), isBlockedOnSharedLock)
-				return awaitsLock || c.flags == "" && must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/deleting"))) != nil
-			})
+			s.eventually("the removal waits", removalWaits)
 			release()
 			s.check(moved())
 			s.refused(<-answer, "runs on another machine")
