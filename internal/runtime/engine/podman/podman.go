@@ -120,6 +120,7 @@ type container struct {
 type mount struct {
 	Type, Name, Source, Destination string
 	RW                              bool
+	SubPath                         string `json:",omitempty"` // of a volume
 }
 
 // ids returns those of a note's containers, but for its pause container.
@@ -278,6 +279,11 @@ func (c container) obstacle(n *transit.Note, others []container) error {
 	}
 	if slices.ContainsFunc(c.Config.CreateCommand, func(arg string) bool { return slices.Contains(strings.Split(arg, ","), "type=env") }) {
 		return errSecret(c.Name) // as its record will say, which a dry run cannot read
+	}
+	for _, m := range c.Mounts {
+		if m.Type == "volume" && m.SubPath != "" {
+			return fmt.Errorf("container %s mounts the subpath %s of the volume %s, which cannot be carried; mount the whole volume", c.Name, m.SubPath, m.Name)
+		}
 	}
 	for _, id := range c.Dependencies {
 		if !slices.Contains(allIDs(n), id) {
