@@ -10,5 +10,4 @@
 
 **Tests.** `TestARestoredWriterHearsOfRoom`, and the script under both engines.
 
-**Cost.** A writer that was not waiting may get one `SIGIO` too many. A Unix socket's flag is still lost: only a failed write sets it, and a write that did not fail would add data.
-That stays open, and `move-loses-a-unix-writers-sigio` is expected to fail.
+**Cost.** A writer that was not waiting may get one `SIGIO` too many. A Unix socket [was fixed later](move-loses-a-unix-writers-sigio.md).
