@@ -27,13 +27,14 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/move/criu"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
 // hung is how long anything may take before a test gives up on it.
 const hung = 3 * time.Minute
 
-var task = mover.Task{ID: addr.ID(1), Version: 7}
+var task = mover.Task{ID: addr.ID(1), Version: uint8(version.Latest)}
 
 func must[T any](v T, err error) T {
 	check(err)

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -12,7 +13,7 @@ func newTimekeeper(t *testing.T, habit string) *rig {
 }
 
 func TestTimersAndWaitsAreCarried(t *testing.T) {
-	for _, habit := range []string{"distant_timers", "taken_overruns"} {
+	for _, habit := range []string{"timed_waits", "distant_timers", "taken_overruns", "unix_writer"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newTimekeeper(t, habit)
 			for _, aborts := range []bool{false, true, false} {
@@ -23,6 +24,14 @@ func TestTimersAndWaitsAreCarried(t *testing.T) {
 			r.expectKept()
 		})
 	}
+}
+
+func TestASignalInTheFreezeEndsATimedWait(t *testing.T) {
+	r := newTimekeeper(t, "signalled_wait")
+	if err := r.try(new(move), func(_, target *instance) { target.signal(target.processes()[0], syscall.SIGALRM) }); err != nil {
+		t.Fatal(err)
+	}
+	r.expectKept()
 }
 
 func TestAHandlerOverAConnectIsRefusedUnharmed(t *testing.T) {

@@ -43,6 +43,12 @@ func (f *signalFrame) repeatsConnect() bool {
 	return f.rax == unix.SYS_CONNECT && f.rcx == f.instruction+CallSize
 }
 
+// mayReadClockAt is false of the gate while waits are watched. Any wait may then be there, and every target gives the copy that code.
+func (c Code) mayReadClockAt(address uint64) bool {
+	isInGate := address-(c.Start+gateAt) < uint64(len(gateCode))
+	return address >= c.Start && address < c.End && (!isInGate || watchedNotes() == nil)
+}
+
 // A stackReader reads those of one process's stopped threads. It uses /proc, since process_vm_readv would mark the process
 // for good as one that has had pages pinned, which makes every later copy of its memory more wary.
 type stackReader struct {
@@ -83,7 +89,7 @@ func (t Thread) checkHandlers(regs *unix.PtraceRegs, c Code, stacks *stackReader
 			if frame.isOnAlternateStack(frame.vectors) && !frame.isOnAlternateStack(pointer) {
 				continue // It is on another stack that lies nearby, as those of Go's threads do.
 			}
-			if frame.instruction >= c.Start && frame.instruction < c.End || frame.repeatsConnect() {
+			if c.mayReadClockAt(frame.instruction) || frame.repeatsConnect() {
 				return ErrInHandler
 			}
 			if frame.isOnAlternateStack(frame.vectors) && !frame.isOnAlternateStack(frame.stack) {

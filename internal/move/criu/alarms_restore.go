@@ -172,7 +172,7 @@ func (t stoppedTimer) retake(g trace.Guest, end time.Duration) (isSet bool, _ er
 	}
 	taking := struct {
 		Set    uint64
-		Info   trace.SignalInfo
+		Info   [16]uint64
 		NoWait unix.Timespec
 	}{Set: 1 << (t.signal - 1)}
 	for deadline := time.Now().Add(firingTimeout); time.Now().Before(deadline); {

@@ -160,7 +160,7 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 			stamp.At("source: databases surveyed")
 		}
 		if err == nil {
-			err = leaveClockCode(tree)
+			err = b.leaveClockCode(tree)
 		}
 		if err == nil && tree.oldTarget {
 			err = checkNoFinisher(tree)

@@ -94,6 +94,9 @@ type Standby struct {
 	watchers       []emptyWatcher
 	rings          map[int]*ringCopy
 	filesArrivedAt time.Time
+
+	// sourceHasFinisher is set in the freeze.
+	sourceHasFinisher bool
 	// snapshot is the witness's last.
 	snapshot *kernelstate.Snapshot
 }

@@ -23,6 +23,8 @@ struct wait {
 	long expired, woken;
 	// is_coarse says that the kernel times it in jiffies.
 	int is_coarse;
+	// wake takes the place of that byte, unless it is null.
+	void (*wake)(struct wait *);
 	int ends[2], set;
 	long milliseconds;
 	pthread_t thread;
@@ -53,6 +55,7 @@ static long by_epoll_wait(struct wait *w) { return raw(SYS_epoll_wait, w->set, E
 static long by_epoll_pwait(struct wait *w) { return raw(SYS_epoll_pwait, w->set, EVENT, 1, w->milliseconds, ONLY_ALARMS, 8); }
 static long by_epoll_pwait2(struct wait *w) { return raw(SYS_epoll_pwait2, w->set, EVENT, 1, SPAN(w), ONLY_ALARMS, 8); }
 static long by_sigtimedwait(struct wait *w) { return raw(SYS_rt_sigtimedwait, (long)&(long){1 << (SIGUSR2 - 1)}, 0, SPAN(w), 8, 5, 6); }
+static void by_signal(struct wait *w) { pthread_kill(w->thread, SIGUSR2); }
 static long by_ppoll(struct wait *w) { return raw(SYS_ppoll, (long)&(struct pollfd){w->ends[0], POLLIN}, 1, SPAN(w), 0, 8, 6); }
 
 static long by_select(struct wait *w) {
@@ -79,17 +82,21 @@ static long by_timed_recv(struct wait *w) {
 	return raw(SYS_recvfrom, w->ends[0], (long)&(char){0}, 1, 0, 0, 0);
 }
 
+#ifndef MORE_WAITS
+#define MORE_WAITS
+#endif
+
 static struct wait waits[] = {
 	{"epoll_wait", by_epoll_wait, 0, 1},
 	{"epoll_pwait", by_epoll_pwait, 0, 1},
 	{"epoll_pwait2", by_epoll_pwait2, 0, 1},
-	{"sigtimedwait", by_sigtimedwait, -EAGAIN, SIGUSR2},
+	{"sigtimedwait", by_sigtimedwait, -EAGAIN, SIGUSR2, 0, by_signal},
 	{"ppoll", by_ppoll, 0, 1},
 	{"select", by_select, 0, 1},
 	{"pselect", by_pselect, 0, 1},
 	{"read with SO_RCVTIMEO", by_timed_read, -EAGAIN, 1, 1},
 	{"recv with SO_RCVTIMEO", by_timed_recv, -EAGAIN, 1, 1},
-	{0},
+	MORE_WAITS{0},
 };
 
 // call_of reads the call in which a wait's thread sleeps, and its arguments. It returns 0 if that thread does not sleep.
@@ -108,10 +115,10 @@ static long timeout_now(struct wait *w) {
 	if (!call_of(w, call)) return 0;
 	switch (call[0]) {
 	case SYS_epoll_wait: case SYS_epoll_pwait: return call[4];
-	case SYS_read: case SYS_recvfrom: return w->milliseconds;
+	case SYS_read: case SYS_recvfrom: case SYS_sendto: return w->milliseconds;
 	case SYS_rt_sigtimedwait: case SYS_ppoll: span = (long *)call[3]; break;
-	case SYS_epoll_pwait2: span = (long *)call[4]; break;
-	case SYS_select: case SYS_pselect6: span = (long *)call[5]; break;
+	case SYS_epoll_pwait2: case SYS_semtimedop: span = (long *)call[4]; break;
+	case SYS_io_getevents: case SYS_io_pgetevents: case SYS_select: case SYS_pselect6: span = (long *)call[5]; break;
 	default: return 0;
 	}
 	long timeout = span[0] + span[1];
@@ -150,7 +157,7 @@ static void begin_waits(long milliseconds) {
 
 // wake_wait gives a wait what it waits for, and returns its result.
 static long wake_wait(struct wait *w) {
-	if (w->call == by_sigtimedwait) pthread_kill(w->thread, SIGUSR2);
+	if (w->wake) w->wake(w);
 	else write(w->ends[1], "", 1);
 	pthread_join(w->thread, 0);
 	return w->result;

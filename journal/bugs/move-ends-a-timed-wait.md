@@ -1,0 +1,56 @@
+# A live move ended a timed wait, or made it late
+
+**Found by** the independent tests of memory and runtimes (`move-ends-a-timed-wait`), and by one of the manual's promises (`select-ends-late`).
+
+**How it showed.** `epoll_wait`, `sigtimedwait`, `semtimedop`, `io_getevents` and a socket's calls under `SO_RCVTIMEO` or `SO_SNDTIMEO` failed with `EINTR` at each stop of a move, even of one that aborted. `select`, `pselect` and `ppoll` ended late by the length of the freeze.
+
+**Cause.** The deadline is in a timer on the thread's kernel stack, and is gone once the thread has stopped. Linux fails the first group, and repeats the second for the time that was left at the stop. [Three cures had failed](move-still-disturbs-a-program.md#waits-with-a-timeout-fixed).
+
+## The fix
+
+1. While a move lasts, a BPF program runs at the tracepoints `hrtimer_cancel` and `timer_cancel`. If a thread that is being stopped cancels the timer that it slept on, the program notes that timer's end by the thread's own clock (`trace/wakeups_amd64.go`).
+2. The tracer writes that end in a frame below the red zone, and points the thread at the **waiter**: 140 bytes of code beside the [finisher](stop-cuts-a-transfer-short.md), whose gate unwinders already know (`trace/waiter_amd64.go`).
+3. The waiter reads the clock, makes the call for what is left, and gives the program its registers back. For a socket it waits in `ppoll`, and then lets the program's own call be made, or returns `EAGAIN`.
+
+The end is absolute, and a task's clock counts the freeze. So nothing has to be done at the resume, and a mover's death or a long wait for the release changes nothing. A later stop only sets the thread back to the reading of the clock.
+
+| Question | Answer |
+|---|---|
+| Does a signal that comes in the freeze still end the wait? | Yes. The reading of the clock is shown as interrupted with `ERESTARTNOHAND`. CRIU would turn that into a plain repeat, so there it is left as `EINTR` and mended after the restore, as endless waits are. |
+| What if the stop came before the call slept? | There is no note, and the call is simply made again. That is just a thread which was stopped a microsecond sooner. |
+| What if a seccomp filter forbids `clock_gettime`? | The tracer runs the filters first, and leaves the `EINTR`. Each verdict is kept for the move, by the filter's address. |
+| What if a handler has interrupted the waiter, and runs at the freeze? | The [search for handlers](clock-read-under-a-handler.md) passes over frames that return to the gate, and a standby gets the code whenever its source has it. Otherwise every signal that ended such a wait would leave a stale frame that could pin its task. |
+| And a target of 0.7? | It would not give the copy that code, so the fix begins at cluster version 0.8. |
+
+## Options for finding the deadline
+
+| Option | Verdict |
+|---|---|
+| Search each sleeper's kernel stack just before the stop | It needs no tracepoint. But a thread may end that wait and begin another in between, and nothing afterwards tells the two apart: its count of switches rises by one either way. The new wait would then end early. Not built. |
+| Search the stack after the stop | The way to the stop has overwritten it. |
+| **The tracepoints** | Chosen. |
+
+**Two wrong guesses,** both caught by reading.
+
+- `TIF_SIGPENDING` was to tell a stop's wake-up from any other, but kernels give it different bits. The program tests the flags of job control instead.
+- A `SIGSTOP` that waits for the process was taken to mean that this thread is being stopped. Only the first thread is, until that has passed it on. Another could have noted one wait's end, and had it used for its next.
+
+## Cost
+
+These were measured on four cores of a machine with a load of 60 to 90, so they are rough.
+
+| | Without | With |
+|---|---|---|
+| A stop of one thread in `epoll_wait`, under a filter of 400 instructions: the first, and the median | 0.5 to 0.7 ms; 0.7 ms | 0.8 to 1.3 ms; 0.7 to 0.8 ms |
+| The same for 200 such threads | 7 to 11 ms; 10 to 11 ms | 11 to 14 ms; 10 to 14 ms |
+| `timerfd_settime` anywhere on the host, for each mover that is at work | 272 ns | 308 ns |
+
+The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.6 MiB of the kernel's memory.
+
+## What differs still
+
+- A handler that runs between the waiter's reading of the clock and its call does not end the wait. Linux has the same gap, of a few instructions, at any call that it restarts.
+- `connect` under `SO_SNDTIMEO`, a send with `MSG_FASTOPEN`, and `io_uring_enter` still get `EINTR`. So does every wait on a kernel without those tracepoints, where the move warns of it, or whose vDSO has under 672 bytes to spare.
+- A socket's timeout begins again if `ppoll` finds it ready and another thread takes the data first.
+
+**Tests.** `TestAStopEndsNoTimedWait`, `TestATimedWaitCountsTheStop` and `TestAStopRevivesNoWait` play thirteen calls under both kinds of stop. `TestTimersAndWaitsAreCarried` and `TestASignalInTheFreezeEndsATimedWait` move them by CRIU, and `TestAMoveEndsNoTimedWait` by a standby. Both scripts hold.
