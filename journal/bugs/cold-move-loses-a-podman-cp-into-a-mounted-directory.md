@@ -17,7 +17,7 @@ A cold move then aborts if a file there has changed since the stop and is not as
 
 The host may have its own mount at that path. So a cover is known by what it is: read-only, and showing the very files that it hides. A directory that was read-only when the move began is never touched.
 
-**Cost.** The stale directory is read-only for everyone on the source, so it cannot be deleted at once. In six moves on crowded cores that lasted up to 2 s after `perch move` had returned. A container that is started on it in that time gets it read-only.
+**Cost.** The stale directory is read-only for everyone on the source, so it cannot be deleted at once. In six moves on crowded cores that lasted up to 2 s after `perch move` had returned. `perch-runc` [starts no container on it](container-started-after-a-move-keeps-a-read-only-directory.md) in that time.
 A cold move walks those directories and `/proc` once more, which was not timed.
 
 ## Mounts below, and volumes with a device

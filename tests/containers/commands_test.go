@@ -378,3 +378,28 @@ func TestARenameAfterTheLastRoundFailsOrIsKept(t *testing.T) {
 	}
 	known.Fails(t, "move-undoes-a-podman-rename", undone)
 }
+
+func TestNoContainerIsGivenADirectoryThatAMoveHasMadeReadOnly(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	s.cold = true
+	s.a.run("mkdir", "-p", "/var/lib/outer/mounted/inner", "/var/lib/outer/beside")
+	id := s.a.podmanRun("--volume", "/var/lib/outer/mounted:/mounted")
+	s.dial(id, 7)
+	runJob := func(mount string) error {
+		_, err := s.a.try("podman", "run", "--rm", "--network", "none", "--volume", mount, s.image, "sh", "-c", ":")
+		return err
+	}
+	received, release := s.b.holdAt("target: received")
+	moved := s.beginMove(id, s.b)
+	received()
+	s.a.prints("/var/lib/outer/mounted ro,", "cat", "/proc/self/mountinfo")
+	for _, dir := range []string{"/var/lib/outer", "/var/lib/outer/mounted", "/var/lib/outer/mounted/inner"} {
+		s.refused(runJob(dir+":/job"), "try again in a moment")
+	}
+	s.check(runJob("/var/lib/outer/beside:/job"))
+	s.check(runJob("/var/lib/outer/mounted:/job:ro"))
+	release()
+	_ = moved() // On a crowded machine, the hold may have outlasted the source's patience.
+	s.a.awaitSettled()
+	s.check(runJob("/var/lib/outer/mounted:/job"))
+}

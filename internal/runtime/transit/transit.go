@@ -166,6 +166,17 @@ func (n *Note) Governs(ref Ref) bool {
 	return n.Stage != Resident && slices.ContainsFunc(n.Containers, func(c Container) bool { return c.Ref == ref })
 }
 
+// SealablePaths returns the host's paths that may be made read-only as the containers leave.
+func (n *Note) SealablePaths() (all []string) {
+	for _, v := range n.Volumes {
+		all = append(all, filepath.Join(v.Dir, "_data"))
+	}
+	for _, c := range n.Containers {
+		all = slices.Concat(all, c.WritableBinds, c.WritableDevices)
+	}
+	return all
+}
+
 // Container returns the one with an id, which the note must have. It reads no other field of any.
 func (n *Note) Container(id string) *Container {
 	for i := range n.Containers {

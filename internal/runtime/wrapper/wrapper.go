@@ -181,7 +181,7 @@ func (c call) create(r, known *Record) (err error) {
 		err = admitToNetwork(transit.Machine, r.Ref, config)
 	}
 	if err == nil && !r.Arrived {
-		err = admitToFiles(transit.Agents, config)
+		err = errors.Join(admitToFiles(transit.Agents, config), admitToSealed(transit.Machine, config))
 	}
 	if err != nil {
 		return err
