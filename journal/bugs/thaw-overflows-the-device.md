@@ -23,4 +23,9 @@ In the six of those whose load ended near the thaw, the last answer came at most
 | Lengthen the device's queue at the thaw | That waits for the machine's network lock, and Linux stops the queue meanwhile. |
 | Deliver in turns, with the lanes running | New acknowledgements would wait behind the backlog, or need a queue for each peer. |
 
-**What is left.** A program that writes over 4,096 packets faster than its agent reads them still loses some to TCP's timers. Clients' own timers still fire in a freeze of over 200 ms.
+**A second overflow** came in the seconds after the thaw, while the agent worked off its backlog. A trace showed replies that never left the device, and sockets that then slept for 5 s.
+In eight moves at about 10,000 requests a second, on crowded cores, the device dropped 440 and 6,987 packets in two of the four with the usual queue, and none in the four with one that was eight times as long.
+So a task that arrives with 256 peers or more now gets that queue before its sockets are restored (`TestATaskWithManyPeersArrivesOnALongQueue`).
+It keeps it, since a change of length drops packets. A flood of its own can then hold eight times as much of the kernel's memory.
+
+**What is left.** Thousands of connections to a few peers get the usual queue. A program that writes over 4,096 packets faster than its agent reads them still loses some to TCP's timers. Clients' own timers still fire in a freeze of over 200 ms.

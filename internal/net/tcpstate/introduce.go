@@ -27,6 +27,8 @@ const (
 	introPort = 9
 	// introBatch keeps their round trips short, and their descriptors few.
 	introBatch = 32
+	// The replies to manyPeers, and their sockets' repeats, can overflow a device of the usual length after a long freeze.
+	manyPeers = 256
 )
 
 // Peers are the addresses with which a task has connections.
@@ -78,11 +80,15 @@ func (w *Watch) NewPeers() (peers Peers) {
 	return peers
 }
 
-// Introduce gives a kernel a round trip to each peer. Its device must be paused, and Unpack must follow.
+// Introduce gives a kernel a round trip to each peer, and room in its device if they are many. That device must be paused, and Unpack must follow.
 func (w *Watch) Introduce(peers Peers) error {
 	s := w.still()
 	if s.kernel == nil || len(peers) == 0 {
 		return nil
+	}
+	if len(peers) >= manyPeers {
+		// The queue stays long, since Linux drops what is sent while its length changes. No socket has been restored yet.
+		_ = s.kernel.Stretch(true) // the move may get through without
 	}
 	s.check(s.kernel.Inside(func() error {
 		for batch := range slices.Chunk(peers, introBatch) {

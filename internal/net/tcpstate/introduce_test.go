@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -103,4 +104,24 @@ func FuzzReadPeers(f *testing.F) {
 			t.Errorf("%x reads as %v", b, peers)
 		}
 	})
+}
+
+func TestATaskWithManyPeersArrivesOnALongQueue(t *testing.T) {
+	t.Parallel()
+	k, _ := newTasks(t, 1)
+	queueAfter := func(peers int) (length int) {
+		var all Peers
+		for id := range addr.ID(peers) {
+			all = append(all, (100 + id).Addr())
+		}
+		_ = k.watch.Introduce(all) // on a stalled machine it gives up, but only after the change
+		must(0, k.Inside(func() error {
+			length = must(netlink.LinkByName(k.Device)).Attrs().TxQLen
+			return nil
+		}))
+		return length
+	}
+	if usual, long := queueAfter(2), queueAfter(manyPeers); long <= usual {
+		t.Errorf("the queue takes %d packets with few peers, and %d with many", usual, long)
+	}
 }
