@@ -95,6 +95,7 @@ mention were all models.
 | [router-speed](router-speed.md) | A router's packets, start and memory |
 | [one-owner](one-owner.md) | One owner for each packet: how a busy host stopped collapsing, and what is still missed |
 | [shared-sends](shared-sends.md) | Quiet pairs share sends, and acknowledgements ride on them |
+| [load-table](load-table.md) | The load up to which the 2 s was measured to hold |
 | [outlet](outlet.md) | Peers take turns at a lane that is behind, so that a request costs less as the backlog grows |
 | [segments-and-connections](segments-and-connections.md) | Who may send a TCP segment again, and how fast after an outage |
 | [overload](overload.md) | Failure detection that does not feed on overload |
