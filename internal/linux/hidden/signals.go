@@ -14,6 +14,15 @@ func (t Thread) SentSignals() (all []unix.Signal, _ error) {
 	return all, w.err
 }
 
+var sharedSignals = memberOf("task_struct", "signal.shared_pending.signal")
+
+// WaitingSignals returns the set of those that wait for the thread's process. That is much quicker than to ask /proc.
+func (t Thread) WaitingSignals() (uint64, error) {
+	w := walk{Probe: t.probe}
+	set := w.read(t.address, sharedSignals)
+	return set, w.err
+}
+
 var (
 	signalHandlers         = memberOf("task_struct", "sighand")
 	signalQueue            = memberOf("sighand_struct", "signalfd_wqh.head")

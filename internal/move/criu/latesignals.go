@@ -34,7 +34,7 @@ type signalWatch struct {
 type watchedProcess struct {
 	pid  int
 	name string
-	// leader is nil until some signal has waited, since to find it takes a walk of the machine's threads.
+	// leader is nil until some signal has waited, or findLeaders has run, since to find it takes a walk of the machine's threads.
 	leader *hidden.Thread
 	// atStop are the signals that had been sent to it by then, which the move carries.
 	atStop []unix.Signal
@@ -78,12 +78,13 @@ func (w *signalWatch) add(pid int, s status) (err error) {
 // await reports whether a signal has come before ctx ended. It looks less often at many processes, so that it takes little from
 // the freeze, and at a copy that is kept for long.
 func (w *signalWatch) await(ctx context.Context) bool {
-	const restPerProcess, ageShare = 250 * time.Microsecond, 1000
+	const restPerProcess, ageShare = 10 * time.Microsecond, 1000
 	rest := max(time.Millisecond, time.Duration(len(w.processes))*restPerProcess)
 	if w.departures != nil { // No release comes before the last rounds' end, and a signal will still be waiting then.
 		const usualRounds = 50 * time.Millisecond
 		wait.For(w.sending, usualRounds)
 	}
+	w.findLeaders()
 	for began := time.Now(); wait.For(ctx, rest+time.Since(began)/ageShare); {
 		if len(w.late()) > 0 || slices.ContainsFunc(w.containers, (*wrapper.Record).IsToldToStop) || w.sending.Err() != nil && w.departures.haveFileEvents() {
 			return true
@@ -92,9 +93,26 @@ func (w *signalWatch) await(ctx context.Context) bool {
 	return false
 }
 
+// findLeaders lets the looks at many processes do without /proc.
+func (w *signalWatch) findLeaders() {
+	const few = 4
+	if len(w.processes) <= few {
+		return
+	}
+	threads, _ := hiddenThreads(w.processes[0].pid) // Without them the looks are only slower.
+	for _, process := range w.processes {
+		if leader, found := threads[process.pid]; found {
+			process.leader = &leader
+		}
+	}
+}
+
 // late describes the signals that have come since the stop. A process that cannot be read has been killed, and has none.
 func (w *signalWatch) late() (all []string) {
 	for _, process := range w.processes {
+		if process.hasNone() {
+			continue
+		}
 		s, err := readStatus(process.pid)
 		if err != nil {
 			continue
@@ -111,12 +129,25 @@ func (w *signalWatch) late() (all []string) {
 // the foreground passes its own on.
 var moversSignals = []unix.Signal{unix.SIGSTOP, unix.SIGCONT, unix.SIGKILL, unix.SIGCHLD, unix.SIGTRAP, unix.SIGURG}
 
+func withoutMoversSignals(set uint64) uint64 {
+	for _, signal := range moversSignals {
+		set &^= 1 << (signal - 1)
+	}
+	return set
+}
+
+// hasNone is a quick look, which can only rule signals out.
+func (w *watchedProcess) hasNone() bool {
+	if w.leader == nil {
+		return false
+	}
+	set, err := w.leader.WaitingSignals()
+	return err == nil && withoutMoversSignals(set) == 0
+}
+
 // sentSignals leaves out those of timers and other events, whose causes move with the task.
 func (w *watchedProcess) sentSignals(s status) ([]unix.Signal, error) {
-	for _, signal := range moversSignals {
-		s.pending &^= 1 << (signal - 1)
-	}
-	if s.pending == 0 {
+	if withoutMoversSignals(s.pending) == 0 {
 		return nil, nil
 	}
 	if w.leader == nil {
