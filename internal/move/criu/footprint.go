@@ -44,6 +44,7 @@ func (p *Pipeline) listTrees(ctx context.Context, t mover.Task) ([]Tree, error) 
 	trees, err := p.workload.Trees(ctx, t)
 	for i := range trees {
 		trees[i].oldTarget = version.Number(t.Version) < version.V7
+		trees[i].targetOf07 = version.Number(t.Version) < version.V8
 	}
 	return trees, err
 }

@@ -68,7 +68,7 @@ func (s *descriptors) addSharing(d descriptor, fd int) error {
 	if s.view.err != nil {
 		return s.view.err
 	}
-	place, err := s.survey.Place(socket, !s.view.tree.oldTarget)
+	place, err := s.survey.Place(socket, !s.view.tree.targetOf07)
 	s.Sharing = append(s.Sharing, sharingSocket{heldFD{Process: d.process.ownID, FD: d.number}, place, file.Ino, local})
 	return err
 }

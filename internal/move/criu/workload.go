@@ -26,6 +26,8 @@ type Tree struct {
 	memoryLimit uint64
 	// oldTarget says that it may go to a host of 0.6.
 	oldTarget bool
+	// targetOf07 says that it may go to a host of 0.7.
+	targetOf07 bool
 	// brake holds it in the freeze.
 	brake *brake
 	// parking has threads for its brake to take over, and aborted is closed if the move ends meanwhile. Either may be nil.
