@@ -106,6 +106,26 @@ func TestPacketsKeepTheirOrderAsACourierComesAndGoes(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatLosesTimeGetsHelpOnlyIfACoreIsIdle(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	for _, idle := range []bool{false, true} {
+		from, to := newHost(t, nil, 1), newHost(t, nil, 1)
+		helped := make(chan bool, 1)
+		to.Do(func(time.Time) {
+			to.reply = func(lane *Lane, _ *wire.Data) {
+				w := lane.holder
+				w.devices, w.cpu.away, w.driver.hasSpareCore = true, 0.4, func(time.Time) bool { return idle }
+				w.seekHelp([]laneShare{{lanes: 1, load: 1}}, 2*worthACourier)
+				helped <- w.hasCourier()
+			}
+		})
+		from.Do(func(time.Time) { from.Send(to.at, numbered(7, 0, 0)) })
+		if got := <-helped; got != idle {
+			t.Errorf("with an idle core: %v, it got help: %v", idle, got)
+		}
+	}
+}
+
 func TestABatchAfterOneThatCloseCutShortIsHarmless(t *testing.T) {
 	h := newHost(t, nil, 1)
 	sealer, err := wire.NewSealer(h.at, keys, rand.Reader)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/linux/cores"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -23,14 +24,15 @@ type polled struct {
 	lodger  Lodger // or nil
 	working sync.WaitGroup
 
-	mu      sync.Mutex // guards workers and their staffing. It comes before the world.
-	workers []*worker
+	mu           sync.Mutex // guards workers and their staffing. It comes before the world.
+	workers      []*worker
+	hasSpareCore func(now time.Time) bool
 }
 
 // newPolledLoop takes over conns, even if it fails.
 func newPolledLoop(conns []transport.PolledConn, lodger Lodger, self addr.Locator, keys []wire.Key) (*Loop, error) {
 	l, err := newLoop(conns[0], self, keys)
-	p := &polled{loop: l, conns: conns, lodger: lodger}
+	p := &polled{loop: l, conns: conns, lodger: lodger, hasSpareCore: cores.Spare()}
 	l.driver = p
 	if err == nil {
 		err = p.init(keys)

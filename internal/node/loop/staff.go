@@ -25,7 +25,7 @@ const (
 	overloadLasts = 500 * time.Millisecond
 	// Two workers become one if their loads sum to less than this.
 	lightLoad = 0.6
-	// The machine has cores to spare if a worker waits for less than this share of its working time.
+	// A worker that waits for less than this share of its working time shows that the machine has cores to spare.
 	sparedBelow = 0.05
 	// A worker that cannot shed lanes gets a courier if sending takes so much.
 	worthACourier = 0.3
@@ -56,11 +56,11 @@ type staffing struct {
 }
 
 // spareCores counts the workers of the whole process that are not their loop's first. Each keeps a processor.
-var spareCores cores
+var spareCores processors
 
-type cores struct{ taken atomic.Int32 }
+type processors struct{ taken atomic.Int32 }
 
-func (c *cores) take() bool {
+func (c *processors) take() bool {
 	if int(c.taken.Add(1)) < runtime.GOMAXPROCS(0) {
 		return true
 	}
@@ -68,7 +68,7 @@ func (c *cores) take() bool {
 	return false
 }
 
-func (c *cores) release() { c.taken.Add(-1) }
+func (c *processors) release() { c.taken.Add(-1) }
 
 // loadAt returns the worker's load. One that has not reviewed it lately is asleep, or far behind.
 func (w *worker) loadAt(now time.Time) float64 {
@@ -202,7 +202,7 @@ func (w *worker) seekHelp(lanes []laneShare, sending float64) {
 		return
 	}
 	var pairs [wire.Buckets]laneShare
-	if w.shed(paired(pairs[:0], lanes), w.mean) || w.cpu.away > sparedBelow {
+	if w.shed(paired(pairs[:0], lanes), w.mean) || !w.findsSpareCore() {
 		return
 	}
 	if !w.hasCourier() && sending > worthACourier {
@@ -210,6 +210,12 @@ func (w *worker) seekHelp(lanes []laneShare, sending float64) {
 	} else {
 		w.shed(lanes, w.mean)
 	}
+}
+
+// findsSpareCore asks the machine if the worker's own waits leave that open. A hypervisor takes time from every core, so
+// it makes a worker wait while others are idle, and that is when help is needed most. The caller holds the driver's lock.
+func (w *worker) findsSpareCore() bool {
+	return w.cpu.away <= sparedBelow || w.driver.hasSpareCore(w.now)
 }
 
 // shed evens the load out between this worker and a new one, or failing that the least busy. It reports false if
