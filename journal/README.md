@@ -95,6 +95,7 @@ mention were all models.
 | [router-speed](router-speed.md) | A router's packets, start and memory |
 | [one-owner](one-owner.md) | One owner for each packet: how a busy host stopped collapsing, and what is still missed |
 | [shared-sends](shared-sends.md) | Quiet pairs share sends, and acknowledgements ride on them |
+| [threads-under-a-hypervisor](threads-under-a-hypervisor.md) | A namespace's worker gets help while cores are idle, though it loses time |
 | [load-table](load-table.md) | The load up to which the 2 s was measured to hold |
 | [outlet](outlet.md) | Peers take turns at a lane that is behind, so that a request costs less as the backlog grows |
 | [segments-and-connections](segments-and-connections.md) | Who may send a TCP segment again, and how fast after an outage |

@@ -772,7 +772,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A drain's deadline stood still while the store had no leader](bugs/deadline-stands-still-without-a-leader.md)
 - [A spread drain idled until its deadline forced cold moves](bugs/deadline-waited-for-a-spread.md)
 - [A drain gave every try to two hosts that could restore nothing](bugs/drain-tries-only-bad-targets.md)
-- [After a slow handshake, a segment that dies with a gateway waits five times as long (open)](bugs/gateways-death-after-a-slow-handshake.md)
+- [After a slow handshake, a segment that dies with a gateway waited five times as long](bugs/gateways-death-after-a-slow-handshake.md)
 - [A gateway's short pause sent its traffic into another network](bugs/hiccup-sends-traffic-to-the-wrong-gateway.md)
 - [A jammed host kept a dead gateway](bugs/jammed-host-keeps-a-dead-gateway.md)
 - [One task's timer stopped every other timer of its host](bugs/late-timer-starves-its-host.md)
@@ -792,7 +792,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A gateway's pause of 0.25 s repeated datagrams](bugs/short-pause-repeats-datagrams.md)
 - [Slow disks elected nobody, and a slow leader kept the lead](bugs/slow-disks-elect-nobody.md)
 - [A CRIU dump that outlasted its move lost the task](bugs/slow-dump-loses-its-task.md)
-- [After a slow handshake, a message that an agent's restart loses waits for seconds (open)](bugs/slow-handshake-then-restart-waits-5-s.md)
+- [After a slow handshake, a message that an agent's restart loses waited for seconds](bugs/slow-handshake-then-restart-waits-5-s.md)
 - [A transfer by datagrams slows when the delay varies](bugs/small-transfers-slow-under-jitter.md)
 - [A spread drain waited a whole share before each retry](bugs/spread-drain-retries-late.md)
 - [Stalled readers slowed a server's other replies](bugs/stalled-readers-slow-a-server.md)
@@ -887,3 +887,54 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [An aborted cold move left failed health checks that ended the container](bugs/aborted-cold-move-leaves-failed-health-checks.md)
+- [An agent's restart, or a late release, hid a long freeze](bugs/agents-restart-hides-a-long-freeze.md)
+- [--allow-cold lifted the default stall of a task that forbids cold moves](bugs/allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it.md)
+- [One thread's fsync froze its whole task for seconds](bugs/background-fsync-freezes-a-container-for-seconds.md)
+- [A cold move undid a removal](bugs/cold-move-undoes-a-podman-rm.md)
+- [A connect under a signal's handler failed after a move](bugs/connect-under-a-handler-fails-after-a-move.md)
+- [A container that started just after a move kept a read-only directory](bugs/container-started-after-a-move-keeps-a-read-only-directory.md)
+- [CRIU bound the ports of a few connections](bugs/criu-binds-the-ports-of-a-few-connections.md)
+- [A move by CRIU made timers late](bugs/criu-delays-timers.md)
+- [CRIU gave a user's sockets and pipes to root](bugs/criu-gives-a-users-sockets-and-pipes-to-root.md)
+- [The pod of a dead node blocks its drain](bugs/dead-nodes-pod-blocks-a-drain.md)
+- [A deadline restarted a task whose targets were slow but sound](bugs/deadline-restarts-a-task-whose-targets-are-slow-but-sound.md)
+- [After a hot server's move, a few connections slept though the agent had their replies](bugs/discarded-acknowledgement-ends-resends.md)
+- [A drain restarted a program that its target could not start](bugs/drain-restarts-a-program-that-its-target-cannot-start.md)
+- [Every twin went to a node with another image](bugs/drain-sends-every-twin-to-a-node-with-another-image.md)
+- [A fork of lazily freed memory kept a task from moving](bugs/fork-of-lazily-freed-memory-keeps-a-task-from-moving.md)
+- [A forked server could not move to a host with a like device](bugs/forked-server-on-a-like-device-cannot-move.md)
+- [The given-up source of a cold move started its copy](bugs/given-up-source-of-a-cold-move-starts-its-copy.md)
+- [A mover that hung as it started outlasted its agent](bugs/hung-new-mover-is-missed.md)
+- [A packet that had waited stayed in the intake until another came](bugs/intake-sleeps-on-a-packet-with-news.md)
+- [Large spread groups stalled the store](bugs/large-spread-groups-stall-the-store.md)
+- [A move changed a program's host name](bugs/move-changes-a-programs-host-name.md)
+- [A move dropped `memory.high` and limits on disks](bugs/move-drops-memory-high-and-limits-on-disks.md)
+- [A live move ended a timed wait, or made it late](bugs/move-ends-a-timed-wait.md)
+- [A move lost the `SIGIO` that a Unix socket's writer waited for](bugs/move-loses-a-unix-writers-sigio.md)
+- [A move reset a closed connection over loopback, and so pinned its task](bugs/move-resets-a-closed-loopback-connection-and-pins-its-task.md)
+- [A move reset half-closed new connections](bugs/move-resets-half-closed-new-connections.md)
+- [A move sent UDP flows to other workers](bugs/move-sends-udp-flows-to-other-workers.md)
+- [A move to a larger host overruns a table of processors](bugs/move-to-a-larger-host-overruns-a-table-of-processors.md)
+- [A move undid a rename, or a change of labels](bugs/move-undoes-a-podman-rename.md)
+- [A moved task read the target's stale cache of NFS](bugs/moved-task-reads-the-targets-stale-cache-of-nfs.md)
+- [With two gateways, a new connection was reset, or its request came twice](bugs/no-gateway-sees-a-whole-opening.md)
+- [Ordinary tasks got no standby](bugs/ordinary-tasks-get-no-standby.md)
+- [An overloaded container with a CPU limit never stopped](bugs/overloaded-container-with-a-cpu-limit-never-stops.md)
+- [A packaged target refused most tasks, which a dry run had passed](bugs/packaged-target-refuses-most-tasks.md)
+- [A move started a Podman container's `--timeout` again](bugs/podman-move-restarts-a-containers-timeout.md)
+- [A container that mounts a volume's subpath never moves](bugs/podman-volume-with-a-subpath-never-moves.md)
+- [The probe standby made an unready pod ready](bugs/probe-standby-makes-an-unready-pod-ready.md)
+- [A resolved path in a projected volume was gone after a move](bugs/projected-path-vanishes.md)
+- [Short stalls of a link restarted a copy for ever](bugs/short-stalls-restart-a-copy-for-ever.md)
+- [Slowness barred a container's standby for good](bugs/slowness-bars-a-standby-for-good.md)
+- [A source's bad disk was blamed on every target](bugs/sources-bad-disk-is-blamed-on-every-target.md)
+- [A suspended `ctr events` kept a container stopped](bugs/suspended-client-blocks-a-restart.md)
+- [The thaw of a task that sends without pause stopped its host's other tasks](bugs/thaw-of-a-sender-stops-its-host.md)
+- [A throttle queued the requests of a server that sleeps within them](bugs/throttle-queues-a-server-that-sleeps-within-a-request.md)
+- [With two gateways, a task read an outside client's request twice](bugs/unmarked-copy-repeats-an-outsiders-request.md)

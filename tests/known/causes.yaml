@@ -3,6 +3,7 @@
 a-look-harms-the-task: side-effect
 a-timeout-of-resume-ends-a-sound-task: timer
 abort-copies-shared-huge-pages: side-effect
+aborted-cold-move-leaves-failed-health-checks: side-effect
 aborted-moves-json-lacks-its-freeze: interface
 aborted-restore-discards-the-next-trys-container: guess
 add-during-a-drain: race
@@ -12,7 +13,9 @@ addrconfig-client-picks-unreachable-ipv4: platform
 agent-exits-at-a-vouch: lost-history
 agent-killed-in-a-cold-moves-stop-ends-the-container: half-done
 agent-that-never-went-back-finishes-a-second-upgrade: lost-history
+agents-restart-hides-a-long-freeze: half-done
 agents-restart-leaves-a-link-watcher-unmovable: platform
+allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it: missed-case
 another-machine-takes-a-live-name: missed-case
 answering-host-is-called-silent: lost-history
 answers-that-proved-nothing: several
@@ -22,6 +25,7 @@ attributes-were-not-read-back: platform
 audit-counts-time-without-a-majority: test
 audit-of-0-5-had-gaps: releases
 authority-with-a-byte-order-mark: interface
+background-fsync-freezes-a-container-for-seconds: side-effect
 backup-fails-on-a-bucket: platform
 backup-in-the-data-directory: guess
 bandwidth-with-a-decimal-comma-is-ten-times-more: interface
@@ -87,12 +91,15 @@ cold-move-loses-a-program-whose-module-the-target-lacks: missed-case
 cold-move-repeats-or-loses-a-container: half-done
 cold-move-starts-a-program-in-another-directory: platform
 cold-move-swaps-a-podman-secret: guess
+cold-move-undoes-a-podman-rm: missed-case
 cold-move-waits-for-a-hung-target-past-its-deadline: timer
 cold-moves-stop-fails-a-health-check: side-effect
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
 congested-writers-deadlock: limit
+connect-under-a-handler-fails-after-a-move: not-carried
 connected-udp-socket-loses-a-services-answers: missed-case
+container-started-after-a-move-keeps-a-read-only-directory: side-effect
 container-starts-on-arriving-files: missed-case
 container-with-a-terminal-never-moves: platform
 containerd-cannot-move-back-after-an-ip-netns-add: platform
@@ -108,9 +115,11 @@ copy-lacked-part-of-the-runtimes-state: not-carried
 crash-leaves-half-a-volume-that-another-names: half-done
 crashed-dialer-leaves-a-lost-task: missed-case
 crashed-target-leaves-a-ghost: half-done
+criu-binds-the-ports-of-a-few-connections: platform
 criu-cannot-tell-a-chmod-from-a-copy: guess
 criu-could-not-move-a-container-with-a-sysctl: platform
 criu-cuts-a-sleep-short: side-effect
+criu-delays-timers: not-carried
 criu-deletion-gave-no-sigterm: missed-case
 criu-dropped-keys-and-sandboxes: not-carried
 criu-dropped-more-in-silence: not-carried
@@ -121,6 +130,7 @@ criu-drops-what-a-standby-has-refused: not-carried
 criu-freezes-a-spawning-container: platform
 criu-froze-a-container-with-a-stopped-process: platform
 criu-gaps: several
+criu-gives-a-users-sockets-and-pipes-to-root: not-carried
 criu-left-a-moved-or-linked-socket-dead: not-carried
 criu-left-a-renamed-socket-dead: not-carried
 criu-left-input-and-processes-behind: not-carried
@@ -147,11 +157,13 @@ data-directory-removed: platform
 dead-agent-keeps-a-running-container-from-being-killed: half-done
 dead-checkpoint-is-still-listed: missed-case
 dead-node-whose-pods-were-deleted-is-never-retired: side-effect
+dead-nodes-pod-blocks-a-drain: partial-view
 dead-peers-starve-live-probes: missed-case
 deadline-assumed-a-fast-link: guess
 deadline-dropped-a-spread: timer
 deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
+deadline-restarts-a-task-whose-targets-are-slow-but-sound: timer
 deadline-stands-still-without-a-leader: timer
 deadline-stops-only-64-containers-at-once: limit
 deadline-tries-every-cut-host-before-its-sound-target: partial-view
@@ -172,6 +184,7 @@ detour-unblocks-a-signal: side-effect
 device-and-namespace-known-by-name: guess
 dial-fails-after-a-restart: partial-view
 discard-kills-a-restarted-container: race
+discarded-acknowledgement-ends-resends: platform
 disk-of-another-cluster: lost-history
 dns-gives-the-previous-holder: partial-view
 double-move-drops-tcp-bytes: race
@@ -183,6 +196,8 @@ drain-gives-a-stale-reason: interface
 drain-gives-up-for-a-second-disks-files: guess
 drain-in-mid-upgrade-moves-no-program: releases
 drain-makes-sqlcipher-lose-commits: guess
+drain-restarts-a-program-that-its-target-cannot-start: not-carried
+drain-sends-every-twin-to-a-node-with-another-image: missed-case
 drain-tries-only-bad-targets: timer
 drained-host-raises-an-alert: missed-case
 drains-checks-count-as-drops: missed-case
@@ -233,6 +248,8 @@ flood-stalls-its-neighbours: limit
 flow-without-a-family: guess
 foreground-deletion-of-a-twin: platform
 forgotten-deletion-stops-a-found-task: lost-history
+fork-of-lazily-freed-memory-keeps-a-task-from-moving: platform
+forked-server-on-a-like-device-cannot-move: side-effect
 founder-without-room: half-done
 freeze-fails-a-pods-liveness-probe: side-effect
 freeze-misses-a-new-container: race
@@ -259,6 +276,7 @@ give-up-takes-a-host-that-was-answering: lost-history
 given-up-agent-takes-a-new-container: guess
 given-up-host-answers-for-a-minute: partial-view
 given-up-host-is-never-fenced: partial-view
+given-up-source-of-a-cold-move-starts-its-copy: partial-view
 going-back-after-the-finish-strands-hosts: releases
 going-back-to-0-4-lost-the-supervisor: releases
 gone-source-stops-a-limited-drain: missed-case
@@ -276,11 +294,13 @@ host-takes-a-replicas-address: missed-case
 host-that-missed-the-upgrade-is-never-fenced: releases
 hot-task-storm-outlasts-its-moves: limit
 hung-host-holds-up-other-drains: partial-view
+hung-new-mover-is-missed: half-done
 identifier-issued-twice: lost-history
 idle-host-picks-the-wider-gateway: partial-view
 inherited-area-takes-in-no-new-mapping: platform
 inherited-descriptors-reserve-too-much: guess
 input-with-another-meaning: interface
+intake-sleeps-on-a-packet-with-news: missed-case
 interrupted-podman-stop-pins-a-container: guess
 ipv4-client-finds-no-name-with-addrconfig: platform
 ipv4-fragments: several
@@ -307,6 +327,7 @@ label-policy-keeps-an-old-record-in-its-budget: platform
 label-policy-strands-a-moved-pod: platform
 large-census-restarts-with-each-leader: limit
 large-semaphore-stops-a-move: limit
+large-spread-groups-stall-the-store: limit
 large-states-freeze-together: limit
 last-copy-is-discarded: partial-view
 last-datagram-waits-for-a-gateway-and-is-lost: race
@@ -357,6 +378,7 @@ mixed-kinds-stall-the-store: limit
 movable-programs-shared-one-pid: platform
 move-abandons-a-robust-mutex: side-effect
 move-brings-back-a-file-that-podman-made: not-carried
+move-changes-a-programs-host-name: not-carried
 move-changes-a-unix-peer: not-carried
 move-changes-the-time-of-a-listeners-file: not-carried
 move-closes-a-lucene-index: not-carried
@@ -368,10 +390,12 @@ move-drops-a-locked-mappings-advice: not-carried
 move-drops-chattr-flags: not-carried
 move-drops-fcntl-locks: not-carried
 move-drops-log-lines-that-conmon-has-yet-to-write: not-carried
+move-drops-memory-high-and-limits-on-disks: not-carried
 move-drops-processor-grants: not-carried
 move-drops-processor-settings: not-carried
 move-drops-small-state: not-carried
 move-drops-the-file-of-a-closed-listener: side-effect
+move-ends-a-timed-wait: not-carried
 move-fails-a-connect-that-has-succeeded: side-effect
 move-forgets-a-peers-restart: not-carried
 move-from-0-5-drops-a-workers-lock: releases
@@ -387,6 +411,7 @@ move-loses-a-file-of-podman-cp: race
 move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
 move-loses-a-timer-that-is-due: race
+move-loses-a-unix-writers-sigio: not-carried
 move-loses-the-sigio-that-a-writer-waits-for: not-carried
 move-makes-a-read-only-bind-writable: not-carried
 move-makes-a-server-take-its-file-for-another: not-carried
@@ -398,6 +423,9 @@ move-names-a-unix-client: side-effect
 move-refills-an-emptied-volume-from-its-image: side-effect
 move-reopens-a-containers-ended-input: not-carried
 move-repeats-a-zombies-sigchld: side-effect
+move-resets-a-closed-loopback-connection-and-pins-its-task: not-carried
+move-resets-half-closed-new-connections: platform
+move-sends-udp-flows-to-other-workers: not-carried
 move-sent-urgent-data-as-ordinary: not-carried
 move-shrinks-an-enlarged-dev-shm: not-carried
 move-silences-a-signalfd-in-an-inherited-epoll-set: not-carried
@@ -410,6 +438,8 @@ move-swells-a-tasks-memory: side-effect
 move-tears-a-line-of-a-proc-file: not-carried
 move-tells-a-parent-of-its-childs-stop: side-effect
 move-to-a-host-of-0-5-drops-a-lock: releases
+move-to-a-larger-host-overruns-a-table-of-processors: not-carried
+move-undoes-a-podman-rename: missed-case
 move-unshares-the-loaders-pages: side-effect
 move-uses-up-a-proxys-outgoing-ports: not-carried
 moved-jvm-cannot-kill-its-child: not-carried
@@ -420,6 +450,7 @@ moved-pod-with-a-dot-cannot-resolve-its-host-name: missed-case
 moved-pods-secret-outlasts-it: missed-case
 moved-socket-reneges: not-carried
 moved-task-loses-its-routes-in-a-bounce: guess
+moved-task-reads-the-targets-stale-cache-of-nfs: platform
 mover-holds-a-second-copy: limit
 mover-keeps-and-refills-shared-memory: side-effect
 mover-under-its-tasks-limits: side-effect
@@ -440,6 +471,7 @@ new-leader-opens-every-move: guess
 new-rack-is-ignored: missed-case
 new-routers-outnumber-cut-off-ones: partial-view
 next-controller-forgets-turns: half-done
+no-gateway-sees-a-whole-opening: partial-view
 node-aborts-where-the-stack-has-no-limit: platform
 node-knows-only-its-own-backends: partial-view
 node-with-an-address-limit-aborts-in-the-freeze: limit
@@ -465,6 +497,7 @@ one-silent-host-stops-a-census: lost-history
 only-gateway-is-called-safe: missed-case
 opening-accepted-twice: timer
 operators-steps-that-did-not-work: interface
+ordinary-tasks-get-no-standby: several
 ordinary-things-abort-in-the-freeze: not-carried
 orphaning-just-after-installing-kills-a-pod: platform
 others-changed-arriving-files: race
@@ -472,6 +505,7 @@ outside-read-waited-eleven-seconds: timer
 outsider-is-unreachable-at-first: test
 outsider-measures-an-outage-as-its-round-trip: timer
 overload-feeds-itself: limit
+overloaded-container-with-a-cpu-limit-never-stops: platform
 owed-discard-is-forgotten: half-done
 owed-discard-kills-a-container-that-came-back: guess
 own-backup-is-called-another-inits: releases
@@ -480,6 +514,7 @@ owning-by-a-pod-needs-the-controller: missed-case
 package-lacks-a-gateways-settings: interface
 package-lacks-notices: interface
 packaged-hosts-commands-miss-their-agent: missed-case
+packaged-target-refuses-most-tasks: interface
 packets-arrive-twice: race
 pages-contradict-each-other: interface
 pages-that-were-untrue: interface
@@ -511,6 +546,8 @@ pod-with-a-slow-exec-probe-is-evicted: timer
 podman-late-dependant-keeps-the-sources-copy: platform
 podman-log-rotation-aborts-a-move: missed-case
 podman-move-leaves-a-log-and-a-pods-id: not-carried
+podman-move-restarts-a-containers-timeout: not-carried
+podman-volume-with-a-subpath-never-moves: platform
 podmans-own-containers-get-in-the-way: several
 pods-could-not-move-after-a-restore: lost-history
 pods-cross-tenants-on-eth1: missed-case
@@ -518,11 +555,13 @@ pods-that-move-together-lose-their-owner: race
 pool-resumes-slowly-after-a-cut: timer
 power-cuts-undid-a-moves-ending: half-done
 prefixes-with-a-space-stop-a-gateway: interface
+probe-standby-makes-an-unready-pod-ready: partial-view
 processes-with-one-address-space: missed-case
 program-got-a-reserved-process-id: race
 program-of-0-5-loses-its-lock-after-the-finish: releases
 programs-of-0-4-move-without-their-files: releases
 programs-of-0-5-kept-its-losses: releases
+projected-path-vanishes: side-effect
 projected-volume-is-swapped-in-silence: not-carried
 promise-excused-too-much: test
 pull-syncs-every-file-system: guess
@@ -671,6 +710,7 @@ shared-certificate-outlives-a-change-over-of-two-hosts: guess
 shared-freed-memory-aborts-every-move: missed-case
 shared-udp-port-goes-to-the-wrong-family: guess
 short-pause-repeats-datagrams: timer
+short-stalls-restart-a-copy-for-ever: timer
 sigcont-and-a-killed-dump: half-done
 silent-host-gets-a-dead-hosts-name: lost-history
 silent-hosts-slow-moves: limit
@@ -683,11 +723,13 @@ slow-disks-elect-nobody: timer
 slow-dump-loses-its-task: timer
 slow-handshake-then-restart-waits-5-s: timer
 slow-start-makes-a-deadline-restart-a-task: guess
+slowness-bars-a-standby-for-good: timer
 small-socket-buffers: platform
 small-tmpfs-loses-a-pipes-link-and-a-socket: not-carried
 small-transfers-slow-under-jitter: timer
 socket-on-a-device: platform
 socket-option-aborts-every-move: platform
+sources-bad-disk-is-blamed-on-every-target: missed-case
 spread-drain-retries-late: timer
 sqlite-does-not-know-its-copy: not-carried
 sqlite-stops-harmless-moves: several
@@ -728,6 +770,7 @@ stream-command-says-done: guess
 stream-holds-up-a-rotation: missed-case
 stuck-node-is-never-restarted: missed-case
 stuck-output-ignores-signals: platform
+suspended-client-blocks-a-restart: guess
 syncs-that-nothing-checked: half-done
 tainted-nodes-never-get-a-controller: missed-case
 targets-take-uneven-shares: timer
@@ -743,9 +786,11 @@ tenants-twin-is-never-ready: missed-case
 test-raced-a-loss-probe: test
 testing-precopy: several
 testing-tenants: several
+thaw-of-a-sender-stops-its-host: limit
 thaw-overflows-the-device: limit
 thread-cannot-link-an-unnamed-file-by-its-descriptor: not-carried
 throttle-fails-a-pods-liveness-probe: side-effect
+throttle-queues-a-server-that-sleeps-within-a-request: guess
 throttles-backlog-fails-a-pods-liveness-probe: side-effect
 tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit: limit
 tmpfs-filled-in-mid-move-escapes-the-limit: platform
@@ -762,6 +807,7 @@ units-do-not-restart-a-crash: platform
 unix-connection-loses-its-listeners-name: not-carried
 unknown-method-is-denied: missed-case
 unlabelled-namespace-opens-its-tenants-pods: missed-case
+unmarked-copy-repeats-an-outsiders-request: partial-view
 unmovable-task-is-frozen-for-ever: guess
 unnamed-files-were-split: guess
 unreachable-node-looks-ready: guess

@@ -73,11 +73,6 @@ bugs:
     text: >-
       If most replicas' disks are rolled back and no node remembers a later commit, later commits vanish without warning. A disk from when the store had one replica and no host can also confirm writes alone. Restore a backup instead, and destroy such images.
     scripts: [disks-go-back-in-time, old-disk-without-hosts-serves-alone]
-  - name: cold-move-loses-a-podman-cp-into-a-mounted-directory
-    kind: lost data
-    text: >-
-      A `podman cp` into a host's directory that moves with the container can succeed after the last round and lose its file, if that directory has another mount below it or is a volume with a device. Copy files after the move.
-    scripts: [cold-move-loses-a-podman-cp-beside-a-mount]
   - name: throttles-backlog-fails-a-pods-liveness-probe
     kind: lost data
     text: >-
@@ -98,11 +93,6 @@ bugs:
     text: >-
       While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail. So can one within that mapping, if `mprotect` has divided it before its first write.
     scripts: [precopy-keeps-a-new-mapping-from-merging]
-  - name: move-ends-a-timed-wait
-    kind: wrong answer
-    text: >-
-      A live move ends `epoll_wait`, `sigtimedwait` and the like with `EINTR` if they have a timeout, as any stop does. Repeat the call.
-    scripts: [move-ends-a-timed-wait]
   - name: move-hides-the-freezes-file-events
     kind: wrong answer
     text: >-
@@ -118,7 +108,7 @@ bugs:
   - name: move-loses-a-late-signal
     kind: wrong answer
     text: >-
-      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond. So is one that is sent to a single thread late in a freeze, and a `SIGURG`, `SIGCHLD`, `SIGTRAP`, `SIGSTOP` or `SIGCONT` at any time in one. Send it through containerd or Podman, which wait for the move's end.
+      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond, plus 0.25 ms for each of its processes. So is one that is sent to a single thread late in a freeze, and a `SIGURG`, `SIGCHLD`, `SIGTRAP`, `SIGSTOP` or `SIGCONT` at any time in one. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
   - name: criu-parts-a-mapping-from-its-descriptor
@@ -130,13 +120,13 @@ bugs:
   - name: move-forgets-a-timers-last-overruns
     kind: wrong answer
     text: >-
-      If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call can give 0. It does so under CRIU, and under a standby if the timer is due again, shares its signal, counts processor time, or is a relative one of `CLOCK_REALTIME`. Read `si_overrun` instead.
+      If a live move comes between a POSIX timer's signal and the call of `timer_getoverrun` for it, that call can give 0. It does so if the timer is due again, shares its signal, counts processor time or is a relative one of `CLOCK_REALTIME`, and under CRIU if it signals a later thread. Read `si_overrun` instead.
     tests:
       - {package: internal/move/standby, name: TestADueTimerKeepsTheOverrunsOfItsLastSignal}
   - name: move-ties-a-due-timer-to-the-time-of-day
     kind: wrong answer
     text: >-
-      A periodic timer of `CLOCK_REALTIME` that was given a relative time, and is due in a freeze, follows later steps of that clock. Under CRIU, one of `timer_create` that was given an absolute time and is not due no longer follows them. Use `CLOCK_MONOTONIC` for periods.
+      A periodic timer of `CLOCK_REALTIME` that was given a relative time, and is due in a freeze, follows later steps of that clock. Use `CLOCK_MONOTONIC` for periods.
     tests:
       - {package: internal/move/standby, name: TestADueRelativeTimerIgnoresTheTimeOfDay}
   - name: move-changes-what-wait-tells
@@ -179,11 +169,6 @@ bugs:
     text: >-
       A task sends to one peer from UDP sockets of both families on one port, and closes the first. A late datagram for that one changes the other's source port, so a connected peer hears no more until it writes. Give each socket its own port.
     scripts: [late-answer-to-a-closed-twin-changes-a-udp-sockets-port]
-  - name: criu-gives-a-users-sockets-and-pipes-to-root
-    kind: wrong answer
-    text: >-
-      After CRIU has moved a task that is not root's, its sockets and pipes belong to root. A new worker cannot then share its `SO_REUSEPORT` port, nor open `/dev/stdout`.
-    stock: [criu-gives-a-users-sockets-and-pipes-to-root]
   - name: move-tears-a-line-of-a-proc-file
     kind: wrong answer
     text: >-
@@ -192,13 +177,8 @@ bugs:
   - name: move-sends-udp-flows-to-other-workers
     kind: wrong answer
     text: >-
-      After a live move, UDP sockets that share a port get other datagrams than before. Under `SO_REUSEPORT` clients reach other workers, and under `SO_REUSEADDR` an older socket can get them all.
+      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if one of its sockets is connected, its sockets are in several containers, or the source's kernel hashes unlike Linux 7.3.
     scripts: [move-sends-udp-flows-to-other-workers, move-gives-a-udp-port-back-to-its-older-socket]
-  - name: move-resets-a-closed-loopback-connection-and-pins-its-task
-    kind: wrong answer
-    text: >-
-      A connection over loopback whose other end is closed has a pending error after a live move. Later moves abort until the program looks at that socket.
-    scripts: [move-resets-a-closed-loopback-connection-and-pins-its-task]
   - name: move-to-a-larger-host-overruns-a-table-of-processors
     kind: wrong answer
     text: >-
@@ -207,32 +187,12 @@ bugs:
   - name: moved-task-reads-the-targets-stale-cache-of-nfs
     kind: wrong answer
     text: >-
-      A moved task can see the old size of a file on NFS that it has just written, if the target has that file's attributes cached.
+      A moved task can see the old size of a file on NFS that it has just written, if another process on the target holds that file open.
     stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
-  - name: agents-restart-hides-a-long-freeze
-    kind: wrong answer
-    text: >-
-      A freeze is reported as too short if an agent restarts during it, or if the release is slow to reach the target.
-    scripts: [agents-restart-hides-a-long-freeze, late-release-hides-a-long-freeze]
-  - name: drain-restarts-a-program-that-its-target-cannot-start
-    kind: wrong answer
-    text: >-
-      A dry run calls a program `cold` though the target lacks the directory in which it was started. The drain then restarts it three times, and moves nothing. Create that directory there.
-    scripts: [drain-restarts-a-program-that-its-target-cannot-start]
-  - name: move-changes-a-programs-host-name
-    kind: wrong answer
-    text: >-
-      A program of `perch run` has the target's host name after a move, so it no longer finds files that it keeps under that name.
-    scripts: [move-changes-a-programs-host-name]
-  - name: sources-bad-disk-is-blamed-on-every-target
-    kind: wrong answer
-    text: >-
-      A source that cannot read a program's volume blames each target in turn, so `perch status` names sound hosts as failing.
-    scripts: [sources-bad-disk-is-blamed-on-every-target]
   - name: woken-gateway-repeats-a-request
     kind: wrong answer
     text: >-
-      If one of several gateways stalls and wakes, an outside server that has sent SYN cookies can read a request twice, on a connection that another gateway opened. Give the server a backlog that fits its bursts.
+      If one of several gateways stalls and wakes, a server that has sent SYN cookies can still read a first request twice: if the task moved or its agent restarted since the connection opened, or if the gateway stalled while it was sending that segment. Give the server a backlog that fits its bursts.
     tests:
       - {package: internal/agent, name: TestAGatewayThatHasStalledSendsNoAcknowledgedSegment}
   - name: criu-binds-the-ports-of-a-few-connections
@@ -240,11 +200,6 @@ bugs:
     text: >-
       After a move by CRIU, a process with under 16 connections keeps their ephemeral ports from other destinations, so with a very small range of ports `connect` can fail.
     scripts: [criu-binds-the-ports-of-a-few-connections]
-  - name: pod-move-opens-a-claim-whose-root-is-private
-    kind: wrong answer
-    text: >-
-      If a pod with an `fsGroup` has changed the group of its shared claim's root, or narrowed its mode, a move widens the modes of the files there. Keep private files in a subdirectory.
-    scripts: [pod-move-opens-a-claim-whose-root-is-private]
   - name: answer-comes-from-another-service-of-the-same-pod
     kind: wrong answer
     text: >-
@@ -256,16 +211,6 @@ bugs:
       Two hosts share one kernel, and one's directory for a task lies inside the other's. If the source's mover dies as the copy begins, the target writes copies among the task's own files. Give such hosts separate directories.
     tests:
       - {package: internal/move/part/files, name: TestATargetLeavesAnOverlappingDirectoryAloneThoughTheSourceHasDied}
-  - name: select-ends-late
-    kind: wrong answer
-    text: >-
-      The timeout of `select`, `pselect` or `ppoll` does not count a freeze, so the call ends late by that much.
-    scripts: [select-ends-late]
-  - name: criu-delays-timers
-    kind: wrong answer
-    text: >-
-      After a move by CRIU, a POSIX timer that was not yet due is late by the length of the restore.
-    scripts: [criu-delays-timers]
   - name: move-changes-small-settings
     kind: wrong answer
     text: >-
@@ -281,26 +226,16 @@ bugs:
     text: >-
       A signal's handler interrupts a reading of the clock, and has over 128 KiB on its stack at a freeze. The move goes ahead, and that one reading can be wrong by the hosts' difference in uptime.
     scripts: [deep-handler-moves-with-half-a-clock-reading]
-  - name: connect-under-a-handler-fails-after-a-move
-    kind: wrong answer
-    text: >-
-      If a signal's handler has interrupted a blocking `connect`, and still runs at a live move, the call fails with `EISCONN`. The connection is made, so take that for success.
-    scripts: [connect-under-a-handler-fails-after-a-move]
   - name: link-news-is-dropped
     kind: wrong answer
     text: >-
       If a mover is killed in CRIU's dump, the task loses a netlink socket's unread news of its link. It may then think that link down.
     scripts: [killed-mover-drops-link-news]
-  - name: projected-path-vanishes
-    kind: wrong answer
-    text: >-
-      A path in a pod's projected volume whose links the program has resolved is gone after a move, even if the volume never changes. Open such files by their usual paths.
-    scripts: [projected-path-vanishes]
   - name: probe-standby-makes-an-unready-pod-ready
     kind: wrong answer
     text: >-
-      While a node's `perch-services` is down or paused, an unready pod becomes ready if a move freezes it. So does a pod that started meanwhile, if the agent is away too.
-    scripts: [probe-standby-makes-a-frozen-pod-ready, probe-standby-makes-an-unseen-pod-ready]
+      While a node's `perch-services` is down or paused, a TCP or gRPC readiness probe that it had not seen fail passes if a move freezes the pod, or if the pod started meanwhile and the agent is away too.
+    scripts: [probe-standby-passes-an-unseen-pods-tcp-probe]
   - name: restore-displaces-a-socket
     kind: wrong answer
     text: >-
@@ -311,16 +246,12 @@ bugs:
     text: >-
       In a live move between real hosts, `CLOCK_MONOTONIC_RAW` jumps forward or back by the difference of all that NTP has slewed their clocks, and `rdtsc` becomes the target's. Linux [has no offset for either](journal/hosts-differ.md#clocks). Use `CLOCK_MONOTONIC`.
     stock: [move-sets-the-raw-clock-back]
-  - name: cold-move-undoes-a-podman-rm
-    kind: wrong answer
-    text: >-
-      `podman rm --force` or `ctr task delete --force` can succeed while a cold move copies the stopped container, which then runs on the target.
-    scripts: [cold-move-undoes-a-podman-rm]
   - name: move-undoes-a-podman-rename
     kind: wrong answer
     text: >-
-      `podman rename` and `ctr container label` succeed during a copy, and the move undoes them. Repeat them on the target.
-    scripts: [move-undoes-a-podman-rename]
+      `podman rename` and `ctr container label` succeed on the source from a move's freeze until the old record has gone, a second or two later, and are lost. Repeat them on the target.
+    tests:
+      - {package: tests/containers, name: TestARenameAfterTheLastRoundFailsOrIsKept}
   - name: inherited-area-takes-in-no-new-mapping
     kind: wrong answer
     text: >-
@@ -344,26 +275,6 @@ bugs:
     text: >-
       A machine that takes a deleted Node's name, at another IP address, never becomes ready. Switch the old host off, and retire it.
     scripts: [replaced-node-with-a-new-address-never-gets-ready]
-  - name: large-spread-groups-stall-the-store
-    kind: crash or hang
-    text: >-
-      In a fleet of thousands of hosts, a request that creates many large spread groups stops the store for seconds. Create one at a time.
-    scripts: [large-spread-groups-stall-the-store]
-  - name: slowness-bars-a-standby-for-good
-    kind: crash or hang
-    text: >-
-      A slow disk, a busy moment or very many files can make a container's standby fail twice. It is then left to CRIU for as long as it stays on that host, and may not move live at all.
-    scripts: [postgresql-beside-a-backup-never-moves-again, busy-moment-bars-a-containers-standby-for-good, many-small-files-cost-a-container-its-standby]
-  - name: overloaded-container-with-a-cpu-limit-never-stops
-    kind: crash or hang
-    text: >-
-      A container whose CPU limit leaves it little time is too slow to stop, and its moves abort. Raise that limit for the drain.
-    scripts: [overloaded-container-with-a-cpu-limit-never-stops]
-  - name: short-stalls-restart-a-copy-for-ever
-    kind: crash or hang
-    text: >-
-      A copy starts again whenever its link stalls for 0.7 s, so over such a link a large task never moves.
-    scripts: [short-stalls-restart-a-copy-for-ever]
   - name: pin-stops-a-sound-majority
     kind: crash or hang
     text: >-
@@ -374,21 +285,11 @@ bugs:
     text: >-
       If `perch` is installed outside the system's directories, as in `/opt`, no program moves between hosts with different builds, though a dry run passes. Install it in `/usr/local/bin`.
     scripts: [upgrade-pins-programs-where-perch-is-not-in-usr]
-  - name: move-loses-a-unix-writers-sigio
-    kind: crash or hang
-    text: >-
-      A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
-    scripts: [move-loses-a-unix-writers-sigio]
   - name: suspended-client-blocks-a-restart
     kind: crash or hang
     text: >-
-      After an aborted cold move, a containerd container stays stopped while any client of containerd has an unread reply, even a suspended `ctr events`. Resume or end the process that the agent's log names.
-    scripts: [suspended-client-blocks-a-restart]
-  - name: hung-new-mover-is-missed
-    kind: crash or hang
-    text: >-
-      If a new mover hangs as it starts, and its agent restarts within 8 s, nothing kills it, and its task's move waits. Kill that process.
-    scripts: [hung-new-mover-outlasts-its-agent]
+      After an aborted cold move, a containerd container stays stopped while a client of containerd is suspended with an unread reply, unless that is a `ctr` that only shows things. Resume or end the process that the agent's log names.
+    scripts: [suspended-monitor-blocks-a-restart]
   - name: finisher-changes-a-call
     kind: crash or hang
     text: >-
@@ -399,11 +300,6 @@ bugs:
     text: >-
       If a process is killed in its freeze, the robust mutexes that it holds in a shared file are never marked as abandoned, so others wait for ever.
     scripts: [killed-holder-keeps-a-robust-mutex]
-  - name: aborted-cold-move-leaves-failed-health-checks-that-end-the-container
-    kind: crash or hang
-    text: >-
-      After an aborted cold move, a Podman container's failed health checks still count, so `--health-on-failure kill` can end it as it starts. Give it a `--health-start-period` longer than its stop and start.
-    scripts: [aborted-cold-move-leaves-failed-health-checks-that-end-the-container]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -454,8 +350,8 @@ bugs:
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
-      A Podman container's log in journald, which is the default under systemd, or at a `--log-opt path` stays on the source, so `podman logs` is empty after a move. Use `k8s-file` at its usual path.
-    scripts: [podman-move-leaves-a-log-with-its-own-path]
+      A Podman container's log in journald, which is the default under systemd, stays in the source's journal, so `podman logs` lacks those lines after a move. A log at a `--log-opt path` moves, but goes on at the usual path. Use `k8s-file`.
+    scripts: [podman-move-leaves-a-log-in-journald]
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
     text: >-
@@ -540,11 +436,6 @@ bugs:
     text: >-
       A task that watches its local files for opens or reads, as with `IN_ALL_EVENTS`, is refused a live move. Watch only for changes, or move it cold.
     scripts: [watcher-of-opens-moves-only-cold]
-  - name: slow-handshake-then-restart-waits-5-s
-    kind: other promise
-    text: >-
-      If a TCP handshake took most of a second, and the client's agent then restarts, the first message can wait up to 5 s. No byte is lost.
-    scripts: [slow-handshake-then-restart-waits-5-s]
   - name: podman-move-changes-a-pods-id
     kind: other promise
     text: >-
@@ -634,33 +525,17 @@ bugs:
   - name: move-drops-memory-high-and-limits-on-disks
     kind: other promise
     text: >-
-      A move drops `memory.high`, `memory.min`, `memory.zswap.max` and `io.max` if they were set on the container's cgroup, as by `systemctl set-property`.
+      A move drops `cpu.idle`, `io.latency` and limits on huge pages if they were set on the container's cgroup, and a `daemon-reload` at the target may reset `memory.zswap.max`.
     stock: [move-drops-memory-high-and-limits-on-disks]
-  - name: drain-sends-every-twin-to-a-node-with-another-image
-    kind: other promise
-    text: >-
-      Every try of a pod's move can go to the same node, though that has another image and cannot take it. Cordon that node.
-    scripts: [drain-sends-every-twin-to-a-node-with-another-image]
   - name: freeze-outlasts-its-forecast
     kind: other promise
     text: >-
       A freeze can last 3 to 20 s where its forecast was under 100 ms. That takes thousands of zombies or watches, large deleted files or send queues, a child that starts during the copy, or a file that is rewritten faster than the link. Set `--max-stall`.
     scripts: [zombies-freeze-a-container-far-beyond-its-forecast, child-born-in-the-copy-freezes-its-task-for-seconds, deleted-files-freeze-nginx-far-beyond-its-forecast, full-send-queues-freeze-nginx-far-beyond-its-forecast, file-writer-freezes-far-beyond-its-forecast, fast-writer-of-files-is-frozen-for-its-whole-file, many-watches-freeze-a-container-far-beyond-its-forecast]
-  - name: background-fsync-freezes-a-container-for-seconds
-    kind: other promise
-    text: >-
-      A thread in a long `fsync` keeps its whole task frozen until the call ends, even past `--max-stall`.
-    scripts: [background-fsync-freezes-a-container-for-seconds, max-stall-waits-for-an-fsync]
-  - name: ordinary-tasks-get-no-standby
-    kind: other promise
-    text: >-
-      A dry run names the standby for some tasks that it gives up in the freeze, twice, and leaves to CRIU. Among them are Squid, Git as it receives a pack, Python's shared arrays, a shell that redirects its output, workers near a limit on processes, sockets with `TCP_NOTSENT_LOWAT`, and a memfd that goes to a newer kernel.
-    scripts: [python-shared-array-gets-no-standby, workers-over-half-a-pids-limit-get-no-standby, shell-that-redirects-its-output-gets-no-standby, squid-gets-no-standby, git-that-receives-a-pack-gets-no-standby, unsent-low-water-mark-costs-a-server-its-standby]
-    stock: [memfd-gets-no-standby-on-a-newer-kernel]
   - name: dry-run-passes-what-freezes-in-vain
     kind: other promise
     text: >-
-      A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, forked workers in swap, or a file on NFS that is deleted or closed to root. Move those cold.
+      A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, or forked workers in swap. Move those cold.
     scripts: [old-signal-frame-keeps-a-waiting-task-from-moving]
     stock: [forked-workers-in-swap-are-refused-a-live-move, squashed-root-keeps-a-file-on-nfs-from-moving, dry-run-misses-a-deleted-file-on-nfs]
   - name: default-stall-refuses-a-family
@@ -668,30 +543,15 @@ bugs:
     text: >-
       A program of some 150 processes is refused a live move for its forecast. Pass `--max-stall none`.
     scripts: [holds-ordinary-tasks-move]
-  - name: allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it
-    kind: other promise
-    text: >-
-      `--allow-cold` lifts the default limit of 2 s on stalls also for a task that forbids cold moves. Set `--max-stall`.
-    scripts: [allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it]
-  - name: given-up-source-of-a-cold-move-starts-its-copy
-    kind: other promise
-    text: >-
-      If a source's agent dies in a cold move's stop, and the task is restarted elsewhere, the agent's return starts the old copy for a moment. On shared storage that runs beside the live one.
-    scripts: [given-up-source-of-a-cold-move-starts-its-copy]
   - name: pod-move-cuts-a-port-forward
     kind: other promise
     text: >-
       A move breaks an open `kubectl port-forward`, after freezing its pod twice in vain.
     scripts: [pod-move-cuts-a-port-forward]
-  - name: podman-move-restarts-a-containers-timeout
-    kind: other promise
-    text: >-
-      A move starts a Podman container's `--timeout` again.
-    scripts: [podman-move-restarts-a-containers-timeout]
   - name: podman-volume-with-a-subpath-never-moves
     kind: other promise
     text: >-
-      A Podman container that mounts a volume's `subpath` moves neither live nor cold, and the refusal gives a wrong reason.
+      A Podman container that mounts a volume's `subpath` moves neither live nor cold. Mount the whole volume.
     scripts: [podman-volume-with-a-subpath-never-moves]
   - name: podman-pod-never-moves-to-a-newer-podman
     kind: other promise
@@ -735,11 +595,6 @@ bugs:
       If a gateway stalls or is cut off just after it has sent a task's datagram on, another gateway sends it again, so the outside host gets it twice.
     tests:
       - {package: internal/agent, name: TestADatagramLeavesOnceThoughItsGatewayFallsSilentBeforeItsEcho}
-  - name: packaged-target-refuses-most-tasks
-    kind: other promise
-    text: >-
-      Without `CAP_SYS_RESOURCE`, a target under the packaged unit refuses any task whose hard limit on cores is above 0, though a dry run passes it. Give the agent that capability, or raise its `LimitCORE`.
-    scripts: [dry-run-misses-a-targets-hard-limit]
   - name: dry-run-misses-what-only-the-freeze-checks
     kind: other promise
     text: >-
@@ -774,20 +629,10 @@ bugs:
   - name: forked-server-on-a-like-device-cannot-move
     kind: other promise
     text: >-
-      A server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that. Move it cold.
+      Under CRIU, a server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device has the same number on both hosts.
     scripts: [forked-server-on-a-like-device-cannot-move]
-  - name: hiccup-of-two-gateways-resets-new-connections
-    kind: other promise
-    text: >-
-      In a cluster with more than one gateway, a gateway's pause can reset a task's new connections to an outside server that answered with SYN cookies, if their first request has two segments.
-    scripts: [hiccup-of-two-gateways-resets-new-connections]
   - name: interrupted-podman-stop-bars-a-cold-move
     kind: other promise
     text: >-
       After an interrupted `podman stop`, a container that serves on cannot move cold.
     scripts: [interrupted-podman-stop-bars-a-cold-move]
-  - name: gateways-death-after-a-slow-handshake-waits-3-s
-    kind: other promise
-    text: >-
-      If a TCP handshake with an outside host took over a third of a second, and a gateway's death then loses that host's first message, it waits five times as long as the handshake took. No byte is lost.
-    scripts: [gateways-death-after-a-slow-handshake-waits-3-s]
