@@ -109,7 +109,9 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A slow start made a deadline restart a task with minutes to spare](bugs/slow-start-makes-a-deadline-restart-a-task.md)
 - [A move guessed whether two paths were one storage](bugs/storage-was-shared-by-guess.md)
 - [`perch stream` exited 0 with its input unsent](bugs/stream-command-says-done.md)
+- [A suspended `ctr events` kept a container stopped](bugs/suspended-client-blocks-a-restart.md)
 - [A containerd task whose first container had stopped moved wrongly, or not at all](bugs/task-outlives-its-first-containerd-container.md)
+- [A throttle queued the requests of a server that sleeps within them](bugs/throttle-queues-a-server-that-sleeps-within-a-request.md)
 - [A task that could not move was frozen again and again](bugs/unmovable-task-is-frozen-for-ever.md)
 - [A move parted a file from its name, or its descriptors from each other](bugs/unnamed-files-were-split.md)
 - [Nodes that no datagram could reach were ready, and were given work](bugs/unreachable-node-looks-ready.md)
@@ -122,6 +124,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 The rule was right, but one caller, one kind of task or one order of events did not go through it.
 
 - [ADD took the address of a task that is no namespace](bugs/add-takes-a-go-tasks-address.md)
+- [--allow-cold lifted the default stall of a task that forbids cold moves](bugs/allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it.md)
 - [After an upgrade or a restore, another machine could take a live host's name](bugs/another-machine-takes-a-live-name.md)
 - [A container with the least weight never stopped on a busy host](bugs/best-effort-container-on-a-busy-host-never-stops.md)
 - [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
@@ -132,6 +135,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [`Conn.Close` lost the reply to an unread upload](bugs/close-drops-the-reply.md)
 - [`podman cp` wrote to a host's directory that had already been copied](bugs/cold-move-loses-a-podman-cp-into-a-mounted-directory.md)
 - [A cold move lost a program whose module the target lacked](bugs/cold-move-loses-a-program-whose-module-the-target-lacks.md)
+- [A cold move undid a removal](bugs/cold-move-undoes-a-podman-rm.md)
 - [A connected UDP socket lost a Service's answers](bugs/connected-udp-socket-loses-a-services-answers.md)
 - [A container could start on files that were still arriving](bugs/container-starts-on-arriving-files.md)
 - [Each crash of a program that dials left a lost task](bugs/crashed-dialer-leaves-a-lost-task.md)
@@ -145,6 +149,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A deleted sender's acknowledged messages were dropped](bugs/deletion-drops-acknowledged-messages.md)
 - [`if_silent` did not tell a scheduler that it was deposed](bugs/deposed-scheduler-is-not-told-by-if-silent.md)
 - [A drain dropped the step of a task that had not left](bugs/drain-dropped-a-step-too-soon.md)
+- [Every twin went to a node with another image](bugs/drain-sends-every-twin-to-a-node-with-another-image.md)
 - [Maintenance by the book raised alerts](bugs/drained-host-raises-an-alert.md)
 - [A drain's checks were counted as dropped datagrams](bugs/drains-checks-count-as-drops.md)
 - [A dry run blocked Go tasks for want of a mover](bugs/dry-run-blocks-go-tasks-for-want-of-a-mover.md)
@@ -167,11 +172,13 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A group that was held back moved anyway](bugs/held-group-moves-anyway.md)
 - [One host could lose another's tasks through the API](bugs/host-acts-on-another.md)
 - [A host could register at a replica's address](bugs/host-takes-a-replicas-address.md)
+- [A packet that had waited stayed in the intake until another came](bugs/intake-sleeps-on-a-packet-with-news.md)
 - [A standby that was made afresh abandoned a robust mutex](bugs/killed-standby-abandons-a-mutex.md)
 - [A label given between hops was dropped](bugs/label-given-between-hops-is-dropped.md)
 - [A cordon kept a listener from its own address](bugs/listen-again-fails-under-a-cordon.md)
 - [A server on `Listen` could not have its address back](bugs/listener-loses-its-address.md)
 - [A move changed what a mapping of an overwritten file shows](bugs/move-swaps-overwritten-data-under-a-mapping.md)
+- [A move undid a rename, or a change of labels](bugs/move-undoes-a-podman-rename.md)
 - [A moved pod with a dot in its name could not look itself up](bugs/moved-pod-with-a-dot-cannot-resolve-its-host-name.md)
 - [A moved pod's Secret outlasted it](bugs/moved-pods-secret-outlasts-it.md)
 - [A move's target was listed as empty](bugs/moving-task-is-not-counted.md)
@@ -223,6 +230,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A runtime's commands succeeded for a copy that was then thrown away](bugs/runtime-commands-act-on-a-discarded-copy.md)
 - [A second drain overrode the first, and one uncordon lifted two cordons](bugs/second-drain-overrides-the-first.md)
 - [Freed memory that a fork had shared aborted every move](bugs/shared-freed-memory-aborts-every-move.md)
+- [A source's bad disk was blamed on every target](bugs/sources-bad-disk-is-blamed-on-every-target.md)
 - [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
 - [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
@@ -246,15 +254,18 @@ The copy lacked something that the source had, or had it in another form.
 - [The source's cached writes missed a shared server](bugs/cached-writes-miss-a-shared-server.md)
 - [A task's own firewall cut the closed connections that a move rebuilt](bugs/closed-connection-behind-a-firewall.md)
 - [A cold move empties a container's tmpfs](bugs/cold-move-empties-a-containers-tmpfs.md)
+- [A connect under a signal's handler failed after a move](bugs/connect-under-a-handler-fails-after-a-move.md)
 - [A move dropped what a logging binary had yet to read](bugs/containerd-move-drops-what-a-logger-has-yet-to-read.md)
 - [What containers shared was split, repeated or dropped](bugs/containers-share-what-criu-splits.md)
 - [A moved container lacked part of what its runtime had given it](bugs/copy-lacked-part-of-the-runtimes-state.md)
+- [A move by CRIU made timers late](bugs/criu-delays-timers.md)
 - [A CRIU move drops a program's keys and lifts its Landlock sandbox](bugs/criu-dropped-keys-and-sandboxes.md)
 - [A CRIU move dropped events, senders' names and signing keys in silence](bugs/criu-dropped-more-in-silence.md)
 - [CRIU dropped a trigger for pressure](bugs/criu-drops-a-pressure-trigger.md)
 - [Whatever CRIU dropped passed, unless it was on a list](bugs/criu-drops-unlisted-state.md)
 - [A CRIU move dropped the datagrams that waited unread](bugs/criu-drops-unread-datagrams.md)
 - [CRIU dropped what a standby had refused](bugs/criu-drops-what-a-standby-has-refused.md)
+- [CRIU gave a user's sockets and pipes to root](bugs/criu-gives-a-users-sockets-and-pipes-to-root.md)
 - [A CRIU move left a socket's other directory or hard link dead](bugs/criu-left-a-moved-or-linked-socket-dead.md)
 - [A CRIU move left a renamed Unix socket dead](bugs/criu-left-a-renamed-socket-dead.md)
 - [A CRIU move left a container's input and some of its processes behind](bugs/criu-left-input-and-processes-behind.md)
@@ -266,8 +277,10 @@ The copy lacked something that the source had, or had it in another form.
 - [A CRIU move gave a container other volumes, limits and interface](bugs/criu-restored-a-container-with-other-settings.md)
 - [A CRIU move shrank the SYN backlog](bugs/criu-shrank-the-syn-backlog.md)
 - [A current Node never moved live](bugs/current-node-never-moves-live.md)
+- [A drain restarted a program that its target could not start](bugs/drain-restarts-a-program-that-its-target-cannot-start.md)
 - [After a live move, `tail -F` repeats its log, and `find` gives up](bugs/files-get-new-inode-numbers.md)
 - [A move brought back `/etc/mtab`](bugs/move-brings-back-a-file-that-podman-made.md)
+- [A move changed a program's host name](bugs/move-changes-a-programs-host-name.md)
 - [`SO_PEERCRED` named root after a move](bugs/move-changes-a-unix-peer.md)
 - [A move changes the time of a Unix listener's file](bugs/move-changes-the-time-of-a-listeners-file.md)
 - [A live move closed a Lucene index](bugs/move-closes-a-lucene-index.md)
@@ -278,26 +291,32 @@ The copy lacked something that the source had, or had it in another form.
 - [A move dropped the flags `d` and `A` of `chattr`](bugs/move-drops-chattr-flags.md)
 - [A move dropped fcntl locks, and gave SQLite two writers](bugs/move-drops-fcntl-locks.md)
 - [A move dropped the lines that conmon had yet to log](bugs/move-drops-log-lines-that-conmon-has-yet-to-write.md)
+- [A move dropped `memory.high` and limits on disks](bugs/move-drops-memory-high-and-limits-on-disks.md)
 - [A moved Node died at its first `fetch`, and so did a program that uses AMX](bugs/move-drops-processor-grants.md)
 - [A move dropped what a thread had asked of its processor](bugs/move-drops-processor-settings.md)
 - [A move dropped more of a process's state](bugs/move-drops-small-state.md)
+- [A live move ended a timed wait, or made it late](bugs/move-ends-a-timed-wait.md)
 - [A move forgot the error that followed unread messages](bugs/move-forgets-a-peers-restart.md)
 - [A move gave a fault's handler the wrong cause](bugs/move-gives-a-faults-handler-the-wrong-cause.md)
 - [A move gave some open files an administrator's rights](bugs/move-gives-open-files-more-rights.md)
 - [A move hid a failed write from `fsync`](bugs/move-hides-a-failed-write-from-fsync.md)
 - [A watch misses what others do to its files during the freeze](bugs/move-hides-the-freezes-file-events.md)
 - [An area that had been divided never became one again](bugs/move-keeps-a-divided-area-apart.md)
+- [A move lost the `SIGIO` that a Unix socket's writer waited for](bugs/move-loses-a-unix-writers-sigio.md)
 - [A move lost the `SIGIO` that a writer waited for](bugs/move-loses-the-sigio-that-a-writer-waits-for.md)
 - [A move made a read-only bind writable](bugs/move-makes-a-read-only-bind-writable.md)
 - [A move made a server take its file for another](bugs/move-makes-a-server-take-its-file-for-another.md)
 - [After a move, `dlopen` gave another library](bugs/move-makes-dlopen-give-another-library.md)
 - [A move made lazily freed memory permanent](bugs/move-makes-lazily-freed-memory-permanent.md)
 - [A move opened a container's ended input again](bugs/move-reopens-a-containers-ended-input.md)
+- [A move reset a closed connection over loopback, and so pinned its task](bugs/move-resets-a-closed-loopback-connection-and-pins-its-task.md)
+- [A move sent UDP flows to other workers](bugs/move-sends-udp-flows-to-other-workers.md)
 - [A move turned an urgent byte into an ordinary one](bugs/move-sent-urgent-data-as-ordinary.md)
 - [A move shrank a `/dev/shm` that had been enlarged](bugs/move-shrinks-an-enlarged-dev-shm.md)
 - [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
 - [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
+- [A move to a larger host overruns a table of processors](bugs/move-to-a-larger-host-overruns-a-table-of-processors.md)
 - [A move used up a proxy's outgoing ports](bugs/move-uses-up-a-proxys-outgoing-ports.md)
 - [A moved JVM could not end its children](bugs/moved-jvm-cannot-kill-its-child.md)
 - [What a moved pod made under its old UID was collected](bugs/moved-pod-loses-what-it-makes.md)
@@ -306,6 +325,7 @@ The copy lacked something that the source had, or had it in another form.
 - [Moves dropped some of what a task's files have or lead to, and refused for false reasons](bugs/moves-dropped-what-files-depend-on.md)
 - [MySQL and a program with a pseudo-terminal never moved, though a dry run passed](bugs/ordinary-things-abort-in-the-freeze.md)
 - [A Podman move leaves a log with its own path behind, and changes a pod's id](bugs/podman-move-leaves-a-log-and-a-pods-id.md)
+- [A move started a Podman container's `--timeout` again](bugs/podman-move-restarts-a-containers-timeout.md)
 - [A moved pod never heard of its new token](bugs/projected-volume-is-swapped-in-silence.md)
 - [A restore made four more things only in part](bugs/restore-remakes-things-in-part.md)
 - [A UDP socket changed its Service's backend in a move, and kept one that had gone](bugs/services-udp-backend.md)
@@ -328,9 +348,12 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 
 - [A look at a task could harm it, though its move then aborted](bugs/a-look-harms-the-task.md)
 - [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
+- [An aborted cold move left failed health checks that ended the container](bugs/aborted-cold-move-leaves-failed-health-checks.md)
+- [One thread's fsync froze its whole task for seconds](bugs/background-fsync-freezes-a-container-for-seconds.md)
 - [A handler over the vDSO moved with half a reading](bugs/clock-read-under-a-handler.md)
 - [A cold move's stop failed a health check, which ended the container](bugs/cold-moves-stop-fails-a-health-check.md)
 - [A move filled a hole in a tmpfs file](bugs/comparison-fills-a-hole-in-a-tmpfs.md)
+- [A container that started just after a move kept a read-only directory](bugs/container-started-after-a-move-keeps-a-read-only-directory.md)
 - [A copy hid a failed readiness probe on the liveness probe's port](bugs/copy-hides-a-failed-readiness-probe-on-the-liveness-port.md)
 - [A copy hid the failure of a probe that may not fail even once](bugs/copy-hides-a-probe-that-may-fail-only-once.md)
 - [A move kept a container charged for memory that was not its own](bugs/copy-keeps-what-a-task-has-freed.md)
@@ -341,6 +364,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A dead node whose pods were deleted by force was never retired](bugs/dead-node-whose-pods-were-deleted-is-never-retired.md)
 - [A move killed a program that had `SIGSTKFLT` waiting](bugs/detour-unblocks-a-signal.md)
 - [A move passed probes that the pod was failing](bugs/excused-probes-had-never-passed.md)
+- [A forked server could not move to a host with a like device](bugs/forked-server-on-a-like-device-cannot-move.md)
 - [A long freeze had kubelet kill a healthy pod](bugs/freeze-fails-a-pods-liveness-probe.md)
 - [A long freeze took a healthy pod out of its Service](bugs/freeze-takes-a-pod-out-of-its-service.md)
 - [A freeze had kubelet kill a pod while perch-services was down](bugs/freeze-without-perch-services-fails-a-liveness-probe.md)
@@ -364,6 +388,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
+- [A resolved path in a projected volume was gone after a move](bugs/projected-path-vanishes.md)
 - [A move delays a running task's close](bugs/round-delays-a-close.md)
 - [A moved Podman container died when one worker should have](bugs/stand-in-is-the-oom-killers-choice.md)
 - [A standby flipped a bit where a thread's stack had been](bugs/standby-flips-a-bit-in-a-former-stack.md)
@@ -391,12 +416,14 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A container with a terminal or a user namespace did not move, even cold](bugs/container-with-a-terminal-never-moves.md)
 - [A containerd container could not move back after an `ip netns add`](bugs/containerd-cannot-move-back-after-an-ip-netns-add.md)
 - [containerd is slow to restart during a cold move](bugs/containerd-cannot-restart-in-a-cold-move.md)
+- [CRIU bound the ports of a few connections](bugs/criu-binds-the-ports-of-a-few-connections.md)
 - [A container with a network sysctl could not move](bugs/criu-could-not-move-a-container-with-a-sysctl.md)
 - [CRIU cannot dump a container that is paused at the wrong moment](bugs/criu-freezes-a-spawning-container.md)
 - [A container with a stopped process stayed frozen after a CRIU move](bugs/criu-froze-a-container-with-a-stopped-process.md)
 - [A CRIU move is refused while the input is a named pipe that never had a writer](bugs/criu-refuses-a-fifo-with-no-writer.md)
 - [A file lock froze a CRIU move for 31 s, and left a restore stuck](bugs/criu-restore-waited-for-a-lock.md)
 - [A replica went on acknowledging after its files were removed](bugs/data-directory-removed.md)
+- [After a hot server's move, a few connections slept though the agent had their replies](bugs/discarded-acknowledgement-ends-resends.md)
 - [A dump marked a queue as sent, which hid an urgent byte and stalled the sender](bugs/dump-marks-a-queue-as-sent.md)
 - [A program could not replace its agent's metrics](bugs/embedder-cannot-replace-metrics.md)
 - [A container under `script` never moved](bugs/end-of-file-stops-every-move.md)
@@ -405,6 +432,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [TCP crawled behind an extension header, and a raised MTU lost packets](bugs/extension-headers-and-raised-mtu.md)
 - [A file that had lost its name, but not its count of links, held up a drain](bugs/file-that-lost-a-name-stops-a-drain.md)
 - [A twin's deletion in the foreground took a running pod's objects](bugs/foreground-deletion-of-a-twin.md)
+- [A fork of lazily freed memory kept a task from moving](bugs/fork-of-lazily-freed-memory-keeps-a-task-from-moving.md)
 - [A full link's drops were counted as sent](bugs/full-link-drops-uncounted.md)
 - [A gateway whose device went down and up passed nothing, and said that it was ready](bugs/gateway-link-bounce.md)
 - [A handover that the API server refused stranded its pod](bugs/handover-is-first-tried-after-the-commit.md)
@@ -421,13 +449,17 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A client that lost packets both ways aborted its server's moves](bugs/lossy-client-aborts-its-servers-moves.md)
 - [`lsof` makes a busy Node unmovable](bugs/lsof-makes-a-busy-node-unmovable.md)
 - [Every movable program had the same process id](bugs/movable-programs-shared-one-pid.md)
+- [A move reset half-closed new connections](bugs/move-resets-half-closed-new-connections.md)
 - [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
+- [A moved task read the target's stale cache of NFS](bugs/moved-task-reads-the-targets-stale-cache-of-nfs.md)
 - [A semaphore from `sem_open` kept its task from moving](bugs/named-semaphore-stops-a-move.md)
 - [A Node's move aborted where the agent's stack had no limit](bugs/node-aborts-where-the-stack-has-no-limit.md)
 - [Orphaning a pod between hops, just after installing Perch, kills it](bugs/orphaning-just-after-installing-kills-a-pod.md)
+- [An overloaded container with a CPU limit never stopped](bugs/overloaded-container-with-a-cpu-limit-never-stops.md)
 - [Short-lived directories aborted a move](bugs/passing-directories-abort-a-move.md)
 - [PHP with its JIT never moved live](bugs/php-with-its-jit-never-moves.md)
 - [A late dependant keeps the source's copy of a Podman container](bugs/podman-late-dependant-keeps-the-sources-copy.md)
+- [A container that mounts a volume's subpath never moves](bugs/podman-volume-with-a-subpath-never-moves.md)
 - [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
 - [A process that `restore` left stopped was killed by SIGHUP](bugs/restored-process-gets-sighup.md)
 - [A restored program that ran out of memory would stop its agent](bugs/restored-program-stopped-its-agent.md)
@@ -500,6 +532,7 @@ A decision rested on something that changed before the decision was acted on.
 Work was left unfinished, or a fact was kept only in the memory of a process that died.
 
 - [A container stays stopped if its agent is killed during a cold move's stop](bugs/agent-killed-in-a-cold-moves-stop-ends-the-container.md)
+- [An agent's restart, or a late release, hid a long freeze](bugs/agents-restart-hides-a-long-freeze.md)
 - [A cancelled replacement went ahead, and a repeated change was refused](bugs/cancelled-replacement-goes-ahead.md)
 - [A killed ADD, two DELs or a reboot left tasks behind, and ADD took any address](bugs/cni-leaves-tasks-behind.md)
 - [A cold move left a containerd record without its snapshot](bugs/cold-move-leaves-a-record-without-its-snapshot.md)
@@ -509,6 +542,7 @@ Work was left unfinished, or a fact was kept only in the memory of a process tha
 - [A dead agent kept a running container from being killed](bugs/dead-agent-keeps-a-running-container-from-being-killed.md)
 - [A DEL that failed kept a later `discard` from being given](bugs/failed-del-cancels-a-fences-discard.md)
 - [One bad disk kept the store down after a power cut](bugs/founder-without-room.md)
+- [A mover that hung as it started outlasted its agent](bugs/hung-new-mover-is-missed.md)
 - [Joins and new keys left a machine unable to start](bugs/joined-machines-in-a-rotation.md)
 - [A killed ADD kept its container from ever being discarded](bugs/killed-add-cancels-a-later-discard.md)
 - [A killed checkpoint took the last copy of its files along](bugs/killed-checkpoint-takes-the-last-files.md)
@@ -634,6 +668,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [A router that reached only the sender did not name the task's host](bugs/cut-off-router-names-no-host.md)
 - [Routers that were only cut off from the store stopped every move](bugs/cut-off-routers-stop-drains.md)
 - [A cut-off router's trace denied a running task](bugs/cut-off-routers-trace-denies-a-running-task.md)
+- [The pod of a dead node blocks its drain](bugs/dead-nodes-pod-blocks-a-drain.md)
 - [A deadline tried every cut host before its sound target](bugs/deadline-tries-every-cut-host-before-its-sound-target.md)
 - [A deleted task kept serving while its host was cut off from the replicas](bugs/deleted-task-keeps-serving.md)
 - [A dial just after a restart was told that the task was gone](bugs/dial-fails-after-a-restart.md)
@@ -641,6 +676,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [With two gateways, an outside client's first request outwaited an outage](bugs/first-request-outwaits-an-outage-at-two-gateways.md)
 - [A host that was wrongly stated off went on answering for a minute](bugs/given-up-host-answers-for-a-minute.md)
 - [A host that was given up long ago was never fenced](bugs/given-up-host-is-never-fenced.md)
+- [The given-up source of a cold move started its copy](bugs/given-up-source-of-a-cold-move-starts-its-copy.md)
 - [One hung host kept other racks from being safe](bugs/hung-host-holds-up-other-drains.md)
 - [An idle host sent its first packets into another network](bugs/idle-host-picks-the-wider-gateway.md)
 - [The store had a task's only copy discarded](bugs/last-copy-is-discarded.md)
@@ -649,6 +685,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [Lookups crawled without a store majority](bugs/lookups-crawl-without-a-majority.md)
 - [A task is lost though one of its two hosts lives](bugs/move-loses-a-task-with-one-host.md)
 - [Routers that were outnumbered or removed while cut off gave a name's previous holder](bugs/new-routers-outnumber-cut-off-ones.md)
+- [With two gateways, a new connection was reset, or its request came twice](bugs/no-gateway-sees-a-whole-opening.md)
 - [A node knew only the backends that it offered just then](bugs/node-knows-only-its-own-backends.md)
 - [After a revocation a node kept the old key, or never got the new one](bugs/nodes-missed-the-new-key.md)
 - [A task heard from a peer's old copy after its new one](bugs/old-copy-heard-after-new.md)
@@ -659,6 +696,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [A router's failure in a mass deletion left deleted tasks running](bugs/paused-router-leaves-deleted-tasks-running.md)
 - [A paused router made a dead gateway pass for a stand-in](bugs/paused-router-names-a-dead-gateway.md)
 - [A scheduler that woke from a pause killed live tasks](bugs/paused-scheduler-acts-on-old-facts.md)
+- [The probe standby made an unready pod ready](bugs/probe-standby-makes-an-unready-pod-ready.md)
 - [The repeat of a refusal had another detail](bugs/repeat-of-a-refusal-has-another-detail.md)
 - [A replayed detour made a restarted router give an old name](bugs/replay-vouches-for-an-old-name.md)
 - [`status` called a stopped router serving](bugs/restart-gate-passes-dead-router.md)
@@ -668,6 +706,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [A stranded router relayed packets that it could have delivered](bugs/router-relays-into-a-black-hole.md)
 - [`perch run` and the CNI plugin went by a stale list of replicas](bugs/run-went-by-a-stale-list.md)
 - [A host that was uncordoned while it was off lost new tasks](bugs/uncordon-during-a-reboot.md)
+- [With two gateways, a task read an outside client's request twice](bugs/unmarked-copy-repeats-an-outsiders-request.md)
 - [A container that waited for a deleted task waited for ever](bugs/waiting-container-outlives-its-task.md)
 
 ## Two releases met
@@ -729,6 +768,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A volume's journal needs room on the first disk](bugs/journal-of-a-volume-fills-the-first-disk.md)
 - [Each new leader reads a large account from its start (open)](bugs/large-census-restarts-with-each-leader.md)
 - [A large System V semaphore stopped a container's move](bugs/large-semaphore-stops-a-move.md)
+- [Large spread groups stalled the store](bugs/large-spread-groups-stall-the-store.md)
 - [Large states were frozen together, and waited for each other](bugs/large-states-freeze-together.md)
 - [A socket for each task stalled a rack's drain](bugs/link-watchers-stall-a-racks-drain.md)
 - [Many revocations cut the whole fleet off](bugs/many-revocations-cut-the-fleet-off.md)
@@ -753,6 +793,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A server refused everyone for an hour](bugs/server-refuses-for-an-hour.md)
 - [A dead zone slowed every move](bugs/silent-hosts-slow-moves.md)
 - [A slow client took a task far past its budget](bugs/slow-client-fills-a-server.md)
+- [The thaw of a task that sends without pause stopped its host's other tasks](bugs/thaw-of-a-sender-stops-its-host.md)
 - [A hot server's thaw overflowed its device, and some connections slept for seconds](bugs/thaw-overflows-the-device.md)
 - [A copy of a tmpfs outgrew the container's memory limit](bugs/tmpfs-file-emptied-in-mid-move-overruns-the-memory-limit.md)
 - [Packets for waking tasks escaped the host's limit](bugs/waking-tasks-hold-without-limit.md)
@@ -769,6 +810,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [A cold move waited for a hung target past its deadline](bugs/cold-move-waits-for-a-hung-target-past-its-deadline.md)
 - [A deadline dropped a spread that fitted](bugs/deadline-dropped-a-spread.md)
 - [A deadline misses most of a long outage (open)](bugs/deadline-misses-a-long-outage.md)
+- [A deadline restarted a task whose targets were slow but sound](bugs/deadline-restarts-a-task-whose-targets-are-slow-but-sound.md)
 - [A drain's deadline stood still while the store had no leader](bugs/deadline-stands-still-without-a-leader.md)
 - [A spread drain idled until its deadline forced cold moves](bugs/deadline-waited-for-a-spread.md)
 - [A drain gave every try to two hosts that could restore nothing](bugs/drain-tries-only-bad-targets.md)
@@ -790,9 +832,11 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [perch run gave up 2 s after a new leader had begun to serve](bugs/run-misses-the-new-leader.md)
 - [A second fault can cost a stalled stream another second (open)](bugs/second-fault-costs-a-second.md)
 - [A gateway's pause of 0.25 s repeated datagrams](bugs/short-pause-repeats-datagrams.md)
+- [Short stalls of a link restarted a copy for ever](bugs/short-stalls-restart-a-copy-for-ever.md)
 - [Slow disks elected nobody, and a slow leader kept the lead](bugs/slow-disks-elect-nobody.md)
 - [A CRIU dump that outlasted its move lost the task](bugs/slow-dump-loses-its-task.md)
 - [After a slow handshake, a message that an agent's restart loses waited for seconds](bugs/slow-handshake-then-restart-waits-5-s.md)
+- [Slowness barred a container's standby for good](bugs/slowness-bars-a-standby-for-good.md)
 - [A transfer by datagrams slows when the delay varies](bugs/small-transfers-slow-under-jitter.md)
 - [A spread drain waited a whole share before each retry](bugs/spread-drain-retries-late.md)
 - [Stalled readers slowed a server's other replies](bugs/stalled-readers-slow-a-server.md)
@@ -824,6 +868,7 @@ Input was taken in another meaning, or a message, the package or the manual said
 - [Steps in the operator's pages that did not work as written](bugs/operators-steps-that-did-not-work.md)
 - [The package installed no gateway's settings](bugs/package-lacks-a-gateways-settings.md)
 - [The package lacked its libraries' notices and the changelog](bugs/package-lacks-notices.md)
+- [A packaged target refused most tasks, which a dry run had passed](bugs/packaged-target-refuses-most-tasks.md)
 - [Eighteen statements contradicted another, or the product](bugs/pages-contradict-each-other.md)
 - [Four statements in the documents were untrue or missing](bugs/pages-that-were-untrue.md)
 - [A drain's plan read 010 as 8, and 0.5 as 0](bugs/plan-misreads-numbers.md)
@@ -879,6 +924,7 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [`Dial`, `Listen` and `Close` left tasks behind](bugs/listener-leaves-its-task.md)
 - [A move synced too little, and could miss a disk's error](bugs/moves-synced-too-little.md)
 - [Records of the network's that were looked at again](bugs/network-records-looked-at-again.md)
+- [Ordinary tasks got no standby](bugs/ordinary-tasks-get-no-standby.md)
 - [A pod's infra container, a refused sidecar and the stand-in got in a Podman task's way](bugs/podmans-own-containers-get-in-the-way.md)
 - [A renamed sticky directory lost its time, and a replaced one aborted a move](bugs/renamed-sticky-directory-loses-its-time.md)
 - [After a revocation, two kinds of machine stopped working](bugs/revocation-stopped-other-machines.md)
@@ -892,49 +938,5 @@ The entry collects unrelated bugs, or its cause was never traced.
 
 These entries have no line in the list of labels.
 
-- [An aborted cold move left failed health checks that ended the container](bugs/aborted-cold-move-leaves-failed-health-checks.md)
-- [An agent's restart, or a late release, hid a long freeze](bugs/agents-restart-hides-a-long-freeze.md)
-- [--allow-cold lifted the default stall of a task that forbids cold moves](bugs/allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it.md)
-- [One thread's fsync froze its whole task for seconds](bugs/background-fsync-freezes-a-container-for-seconds.md)
-- [A cold move undid a removal](bugs/cold-move-undoes-a-podman-rm.md)
-- [A connect under a signal's handler failed after a move](bugs/connect-under-a-handler-fails-after-a-move.md)
-- [A container that started just after a move kept a read-only directory](bugs/container-started-after-a-move-keeps-a-read-only-directory.md)
-- [CRIU bound the ports of a few connections](bugs/criu-binds-the-ports-of-a-few-connections.md)
-- [A move by CRIU made timers late](bugs/criu-delays-timers.md)
-- [CRIU gave a user's sockets and pipes to root](bugs/criu-gives-a-users-sockets-and-pipes-to-root.md)
-- [The pod of a dead node blocks its drain](bugs/dead-nodes-pod-blocks-a-drain.md)
-- [A deadline restarted a task whose targets were slow but sound](bugs/deadline-restarts-a-task-whose-targets-are-slow-but-sound.md)
-- [After a hot server's move, a few connections slept though the agent had their replies](bugs/discarded-acknowledgement-ends-resends.md)
-- [A drain restarted a program that its target could not start](bugs/drain-restarts-a-program-that-its-target-cannot-start.md)
-- [Every twin went to a node with another image](bugs/drain-sends-every-twin-to-a-node-with-another-image.md)
-- [A fork of lazily freed memory kept a task from moving](bugs/fork-of-lazily-freed-memory-keeps-a-task-from-moving.md)
-- [A forked server could not move to a host with a like device](bugs/forked-server-on-a-like-device-cannot-move.md)
-- [The given-up source of a cold move started its copy](bugs/given-up-source-of-a-cold-move-starts-its-copy.md)
-- [A mover that hung as it started outlasted its agent](bugs/hung-new-mover-is-missed.md)
-- [A packet that had waited stayed in the intake until another came](bugs/intake-sleeps-on-a-packet-with-news.md)
-- [Large spread groups stalled the store](bugs/large-spread-groups-stall-the-store.md)
-- [A move changed a program's host name](bugs/move-changes-a-programs-host-name.md)
-- [A move dropped `memory.high` and limits on disks](bugs/move-drops-memory-high-and-limits-on-disks.md)
-- [A live move ended a timed wait, or made it late](bugs/move-ends-a-timed-wait.md)
-- [A move lost the `SIGIO` that a Unix socket's writer waited for](bugs/move-loses-a-unix-writers-sigio.md)
-- [A move reset a closed connection over loopback, and so pinned its task](bugs/move-resets-a-closed-loopback-connection-and-pins-its-task.md)
-- [A move reset half-closed new connections](bugs/move-resets-half-closed-new-connections.md)
-- [A move sent UDP flows to other workers](bugs/move-sends-udp-flows-to-other-workers.md)
-- [A move to a larger host overruns a table of processors](bugs/move-to-a-larger-host-overruns-a-table-of-processors.md)
-- [A move undid a rename, or a change of labels](bugs/move-undoes-a-podman-rename.md)
-- [A moved task read the target's stale cache of NFS](bugs/moved-task-reads-the-targets-stale-cache-of-nfs.md)
-- [With two gateways, a new connection was reset, or its request came twice](bugs/no-gateway-sees-a-whole-opening.md)
-- [Ordinary tasks got no standby](bugs/ordinary-tasks-get-no-standby.md)
-- [An overloaded container with a CPU limit never stopped](bugs/overloaded-container-with-a-cpu-limit-never-stops.md)
-- [A packaged target refused most tasks, which a dry run had passed](bugs/packaged-target-refuses-most-tasks.md)
-- [A move started a Podman container's `--timeout` again](bugs/podman-move-restarts-a-containers-timeout.md)
-- [A container that mounts a volume's subpath never moves](bugs/podman-volume-with-a-subpath-never-moves.md)
-- [The probe standby made an unready pod ready](bugs/probe-standby-makes-an-unready-pod-ready.md)
-- [A resolved path in a projected volume was gone after a move](bugs/projected-path-vanishes.md)
-- [Short stalls of a link restarted a copy for ever](bugs/short-stalls-restart-a-copy-for-ever.md)
-- [Slowness barred a container's standby for good](bugs/slowness-bars-a-standby-for-good.md)
-- [A source's bad disk was blamed on every target](bugs/sources-bad-disk-is-blamed-on-every-target.md)
-- [A suspended `ctr events` kept a container stopped](bugs/suspended-client-blocks-a-restart.md)
-- [The thaw of a task that sends without pause stopped its host's other tasks](bugs/thaw-of-a-sender-stops-its-host.md)
-- [A throttle queued the requests of a server that sleeps within them](bugs/throttle-queues-a-server-that-sleeps-within-a-request.md)
-- [With two gateways, a task read an outside client's request twice](bugs/unmarked-copy-repeats-an-outsiders-request.md)
+- [A dry run passed tasks whose moves abort in the freeze](bugs/dry-run-passes-what-freezes-in-vain.md)
+- [A move changes a few small settings](bugs/move-changes-small-settings.md)
