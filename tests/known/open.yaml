@@ -629,7 +629,7 @@ bugs:
   - name: forked-server-on-a-like-device-cannot-move
     kind: other promise
     text: >-
-      Under CRIU, a server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device has the same number on both hosts.
+      Under CRIU, a server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that.
     scripts: [forked-server-on-a-like-device-cannot-move]
   - name: interrupted-podman-stop-bars-a-cold-move
     kind: other promise
