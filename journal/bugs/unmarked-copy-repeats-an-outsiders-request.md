@@ -17,6 +17,7 @@ A copy may also be the repeat of a client that lacks an acknowledgement. So the 
 The gateways' mark stays, for a task that has moved or an agent that has restarted.
 
 **Tests.** `TestAnUnmarkedCopyOfAFirstSegmentOpensNoFinishedConnectionAgain` failed before. The script holds in all three forms, and over IPv4.
+`cut-gateway-that-missed-the-syn-repeats-requests`, `short-cut-of-a-gateway-repeats-requests` and `paused-gateway-makes-a-task-get-requests-twice` each play one form, with a control.
 
 **Cost.** Up to about 4 MiB for a task that outside clients call, and a lookup in a map for each of its segments. A repeat of a first segment costs a lookup of its socket.
 
@@ -25,4 +26,4 @@ The gateways' mark stays, for a task that has moved or an agent that has restart
 | A gateway marks every copy that could be a first segment | It would still miss what has waited in its device. |
 | Remember only connections that a cookie opened | The timestamp of a SYN-ACK would show that, but Linux adds a secret offset to it. |
 
-**What is left.** The agent forgets a connection when its task moves, when it restarts, and after 65,536 to 131,072 later ones. An unmarked copy that comes after that still opens the connection again.
+**What is left.** The agent forgets a connection when its task moves, when it restarts, and after 65,536 to 131,072 later ones. An unmarked copy that comes after that still opens the connection again (`woken-gateway-repeats-a-request-after-a-restart`).

@@ -106,20 +106,25 @@ func FuzzReadPeers(f *testing.F) {
 	})
 }
 
+// queueLength returns how many packets the task's device holds.
+func (k *task) queueLength() (length int) {
+	must(0, k.Inside(func() error {
+		length = must(netlink.LinkByName(k.Device)).Attrs().TxQLen
+		return nil
+	}))
+	return length
+}
+
 func TestATaskWithManyPeersArrivesOnALongQueue(t *testing.T) {
 	t.Parallel()
 	k, _ := newTasks(t, 1)
-	queueAfter := func(peers int) (length int) {
+	queueAfter := func(peers int) int {
 		var all Peers
 		for id := range addr.ID(peers) {
 			all = append(all, (100 + id).Addr())
 		}
 		_ = k.watch.Introduce(all) // on a stalled machine it gives up, but only after the change
-		must(0, k.Inside(func() error {
-			length = must(netlink.LinkByName(k.Device)).Attrs().TxQLen
-			return nil
-		}))
-		return length
+		return k.queueLength()
 	}
 	if usual, long := queueAfter(2), queueAfter(manyPeers); long <= usual {
 		t.Errorf("the queue takes %d packets with few peers, and %d with many", usual, long)

@@ -66,6 +66,21 @@ func TestServerThatKeepsOverflowingItsDeviceMovesAtTheSecondTry(t *testing.T) {
 	}
 }
 
+// The test above holds the queue long by itself. A slow machine can only make this one wait longer.
+func TestAnAbortedMoveLeavesTheQueueLongForFiveSeconds(t *testing.T) {
+	t.Parallel()
+	k, _ := newTasks(t, 1)
+	usual := k.queueLength()
+	must(0, k.watch.Prepare(t.Context()))
+	k.watch.stretch(k.stack)
+	began := time.Now()
+	k.abort()
+	eventually(t, "the queue is as long as usual", func() bool { return k.queueLength() == usual })
+	if lasted := time.Since(began); lasted < 5*time.Second {
+		t.Errorf("it stayed long for only %v", lasted)
+	}
+}
+
 func TestPrepareWaitsForWhatItMissed(t *testing.T) {
 	t.Parallel()
 	client, server := newTasks(t, 1)
