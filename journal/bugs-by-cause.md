@@ -634,6 +634,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [A restore closed the rack of transient hosts](bugs/restore-shuts-out-new-dialers.md)
 - [A restore left an address that could never run again](bugs/restore-strands-an-address.md)
 - [After a restore, a Go server could never get its address back](bugs/restore-takes-a-listeners-address.md)
+- [A restore gave a listed host up for its clone](bugs/restore-that-lists-a-host-gives-it-up-for-its-clone.md)
 - [A backup from before an upgrade undid it](bugs/restore-undid-an-upgrade.md)
 - [A restored store could let two tenants reach each other](bugs/restored-store-joined-tenants.md)
 - [A restore or a vouch ended live tasks](bugs/restores-ended-live-tasks.md)

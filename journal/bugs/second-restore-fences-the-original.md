@@ -14,6 +14,6 @@ Giving the suffix to whichever returns second would be simpler. But after a real
 
 **Cost.** It begins with cluster version 0.8, since it changes what a stored entry does. A host that was replaced in the lost history, still runs and never heard of that, is no longer fenced by its successor's return; state that `NAME@ADDRESS` is off.
 
-**Limits.** A host that the backup lists is still taken as replaced if a later host of its name answers first.
+A host that the backup lists had [the same bug](restore-that-lists-a-host-gives-it-up-for-its-clone.md).
 
 **Tests.** That script, `TestASecondRestoreKeepsTheTasksOfAHostAndOfItsClone` and `TestAReplacedHostThatTheBackupLacksGetsNoRestartedTaskBack`, in both orders of return.

@@ -634,6 +634,7 @@ restore-shuts-out-a-rebuilt-machines-gateway: lost-history
 restore-shuts-out-new-dialers: lost-history
 restore-strands-an-address: lost-history
 restore-takes-a-listeners-address: lost-history
+restore-that-lists-a-host-gives-it-up-for-its-clone: lost-history
 restore-that-outlives-its-agent-keeps-its-copy: half-done
 restore-undid-an-upgrade: lost-history
 restored-dialer-leaves-a-lost-task: missed-case

@@ -13,7 +13,7 @@ import (
 // which the store would otherwise have refused. If the original then returns with tasks, it must not be fenced: an
 // empty clone gives the name back, and beside a clone that has tasks too, the original goes on under another name.
 //
-// A later restore, from a backup that knows neither, cannot tell that pair from a host and its replacement. So it keeps both,
+// A later restore, from a backup that lacks the clone, cannot tell that pair from a host and its replacement. So it keeps both,
 // in whichever order they return, and the later has the name. Epochs settle any task that both have.
 
 // usurperOf returns the host that has taken a nameless one's name since the restore, with the same certificate.
@@ -72,14 +72,18 @@ func (m *Machine) meetsLaterNamesake(h *Host, header *census.Host) bool {
 	return other != nil && other.Incarnation > header.Incarnation && m.isOfLostHistory(header.Incarnation)
 }
 
-// renameEarlierNamesake is for the other order of return. It takes the name from a host of a lost history that has
-// answered and has something to lose, so that admit does not switch that host off.
+// renameEarlierNamesake is for the other order of return. It takes the name from a host that may not have been replaced, and has
+// something to lose, so that admit does not switch that host off.
 func (m *Machine) renameEarlierNamesake(h *Host, header *census.Host) {
 	other := m.namesakeOf(h, header)
-	if other == nil || other.Incarnation > header.Incarnation || !m.isOfLostHistory(other.Incarnation) {
+	if other == nil || other.Incarnation > header.Incarnation {
 		return
 	}
-	if _, read := other.AccountRead(); other.Uncounted != 0 && read == 0 { // It is silent, as a host that was replaced would be.
+	if m.isOfLostHistory(other.Incarnation) {
+		if _, read := other.AccountRead(); other.Uncounted != 0 && read == 0 { // It is silent, as a host that was replaced would be.
+			return
+		}
+	} else if !m.mayFollowARestore(header.Incarnation) { // The store that gave it the name knew the other, so that was off.
 		return
 	}
 	name := nameAt(other.Name, other.Locator)
@@ -97,5 +101,14 @@ func (m *Machine) renameEarlierNamesake(h *Host, header *census.Host) {
 func (m *Machine) isOfLostHistory(incarnation uint64) bool {
 	blind := m.feed.BlindSpot()
 	has := func(s feed.Span) bool { return uint64(s.After) < incarnation && incarnation < uint64(s.Before) }
+	return has(blind.Span) || slices.ContainsFunc(blind.Earlier, has)
+}
+
+// mayFollowARestore reports whether an incarnation is so far into the blind spot that another timeline may have given it.
+func (m *Machine) mayFollowARestore(incarnation uint64) bool {
+	blind := m.feed.BlindSpot()
+	has := func(s feed.Span) bool {
+		return uint64(max(s.After+census.Margin, minTimeline)) <= incarnation && incarnation < uint64(s.Before)
+	}
 	return has(blind.Span) || slices.ContainsFunc(blind.Earlier, has)
 }

@@ -62,3 +62,28 @@ func TestAReplacedHostThatTheBackupLacksGetsNoRestartedTaskBack(t *testing.T) {
 		}
 	}
 }
+
+// An older backup was restored first, and its store gave a clone the name. The newer backup lists only the original.
+func TestAListedHostKeepsItsTasksBesideACloneOfAnotherTimeline(t *testing.T) {
+	for _, order := range [][]int{{2, 1}, {1, 2}} {
+		lost := newWorld(t, 1)
+		first := lost.branch(0)
+		lost.register(1)
+		onOriginal := lost.createOn(1, 1)
+		original, w := lost.account(1), lost.branch(10)
+
+		first.rejoin(locator(0), lost.account(0))
+		first.must(&Reopen{LeaveSilent: true}, Committed)
+		first.must(&RegisterHost{Name: name(1), Locator: locator(2), Kinds: original.Kinds}, Committed)
+		onClone := first.createOn(1, 1)
+		accounts := map[int]*census.Host{1: original, 2: first.account(1)}
+		for _, i := range order {
+			w.rejoin(locator(i), accounts[i])
+		}
+		w.expectOn(locator(1), onOriginal)
+		w.expectOn(locator(2), onClone)
+		if h := w.HostAt(locator(1)); h == nil || h.Uncounted != 0 || h.Name != "h1@10.0.0.1:7400" {
+			t.Errorf("in the order %v, the original is %+v", order, h)
+		}
+	}
+}
