@@ -15,10 +15,11 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/mover"
+	"perch.example/perch/tests/audit/lab"
 	"perch.example/perch/tests/audit/record"
 )
 
-// Program is a probe that knows nothing of moves, for CRIU to carry. It tells where it is by the machine's name, and
+// Program is a probe that knows nothing of moves, for CRIU to carry. It tells where it is by [lab.NameLink], and
 // needs dir on every machine. It starts at the end of its input, which a first move also brings.
 func Program(dir string, epoch uint32) error {
 	id, err := addr.ParseID(os.Getenv("PERCH_ADDRESS"))
@@ -37,7 +38,7 @@ func Program(dir string, epoch uint32) error {
 	var last record.Event
 	p := newProgramProbe(id, func(e record.Event) {
 		e.At = record.Now()
-		e.Node, _ = os.Hostname() // the checks fail on a wrong one
+		e.Node, _ = os.Readlink(lab.NameLink) // the checks fail on a wrong one
 		if last.Node != "" && e.Node != last.Node {
 			out.Write(record.Event{Kind: record.Stopped, Node: last.Node, At: last.At, Task: id, Epoch: epoch, What: record.Moved})
 			out.Write(record.Event{Kind: record.Resumed, Node: e.Node, At: e.At, Task: id, Epoch: epoch})

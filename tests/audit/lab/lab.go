@@ -107,6 +107,9 @@ func receiveDevice(socket int) (*os.File, error) {
 	return os.NewFile(uintptr(fds[0]), "tun"), nil
 }
 
+// NameLink has the name of a machine with its own processes. Unlike the host name, it does not move with a program.
+const NameLink = "/run/machine-name"
+
 // Boot runs inside the new namespaces. It makes the device, hands it to the switch, and becomes the program.
 func Boot(args []string) error {
 	const parent, name = 3, "lab0"
@@ -120,7 +123,7 @@ func Boot(args []string) error {
 		if err := unix.Mount("tmpfs", "/run", "tmpfs", 0, ""); err != nil {
 			return fmt.Errorf("mount /run: %w", err)
 		}
-		if err := unix.Sethostname([]byte(args[0])); err != nil {
+		if err := errors.Join(unix.Sethostname([]byte(args[0])), os.Symlink(args[0], NameLink)); err != nil {
 			return err
 		}
 	}
