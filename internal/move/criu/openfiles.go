@@ -11,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/lines"
 )
 
 // CRIU takes the target's files for the very ones that the task had. This file finds where a copy is not as good.
@@ -24,6 +26,8 @@ type openFile struct {
 	Watched [][][]byte `json:",omitempty"`
 	// Advice is posix_fadvise's, which CRIU drops. It changes only speed, so it is no trait, which release 0.6 would refuse.
 	Advice []int `json:",omitempty"`
+	// Line is for a file of /proc. Release 0.7 leaves it out, and passes over it.
+	Line lines.Place `json:",omitzero"`
 }
 
 func readOpenFiles(tree Tree, view *hiddenView) (all []openFile, err error) {
@@ -40,9 +44,12 @@ func readOpenFiles(tree Tree, view *hiddenView) (all []openFile, err error) {
 			if err := checkKernelFile(d); err != nil {
 				return err
 			}
+			if f.Line, err = lines.Find(d.name, view.of(d.pid).File(d.number)); err != nil {
+				return err
+			}
 			f.Advice, err = view.of(d.pid).File(d.number).Advice()
 		}
-		if f.Unlisted != nil || f.Watched != nil || f.Advice != nil {
+		if f.Unlisted != nil || f.Watched != nil || f.Advice != nil || f.Line.IsKnown {
 			all = append(all, f)
 		}
 		return err
@@ -111,6 +118,11 @@ func (f openFile) complete(fd int) error {
 	for _, advice := range f.Advice {
 		if err := unix.Fadvise(fd, 0, 0, advice); err != nil {
 			return os.NewSyscallError("fadvise", err)
+		}
+	}
+	if f.Line.IsKnown {
+		if err := f.Line.Resume(fd); err != nil {
+			return err
 		}
 	}
 	var here openFile

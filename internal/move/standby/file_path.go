@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/move/part/lines"
 )
 
 // A pathFile is a regular file, a directory or a device like /dev/null, which is opened again by its name. Its contents
@@ -24,6 +26,8 @@ type pathFile struct {
 	Advice []int
 	// IsBarred says that its mode keeps even its owner from opening it so, as with a file that was created without those rights.
 	IsBarred bool
+	// Line is for a file of /proc. Release 0.7 leaves it out, and ignores it.
+	Line lines.Place
 }
 
 // A fileLock is of a class that /proc names. It has no length if it reaches the file's end.
@@ -66,6 +70,9 @@ func (f *pathFile) read(s *Source, r *fileRecord) (err error) {
 	if f.Path, err = resolve(s.pid, procPath(s.pid, "fd/%d", r.FD)); err != nil {
 		return err
 	}
+	if f.Line, err = lines.Find(f.Path, s.fileAt(r)); err != nil {
+		return err
+	}
 	f.IsBarred = r.isBarred()
 	return f.readState(s, r)
 }
@@ -91,11 +98,11 @@ func (f *pathFile) readState(s *Source, r *fileRecord) error {
 	if r.Locks == 0 {
 		return nil
 	}
-	lines, err := s.infoLines(r.fd(), "lock:")
+	held, err := s.infoLines(r.fd(), "lock:")
 	if err != nil {
 		return err
 	}
-	for _, line := range lines {
+	for _, line := range held {
 		lock, ok := parseLock(line)
 		if !ok {
 			return refuse("%s has the lock or lease %q", f.Path, line)
@@ -200,4 +207,16 @@ func (f *pathFile) giveState(s *stub, fd uint64) {
 			s.add(unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, s.place(bytesOf(&part)))
 		}
 	}
+}
+
+// resumeLines follows the comparison, which another offset would spoil.
+func (t *Standby) resumeLines() error {
+	for _, d := range t.descriptors.message.Descriptors {
+		if f, isPath := d.File.(*pathFile); isPath && f.Line.IsKnown {
+			if err := borrow(t.pidfd, d.FD, f.Line.Resume); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -274,7 +274,7 @@ func (tree *StandbyTree) PIDs() map[int]int {
 // Release lets the standbys run. Exactly one call of Release or Discard must follow Receive.
 func (tree *StandbyTree) Release() error {
 	for _, t := range tree.all {
-		if err := t.awaitRoom(); err != nil {
+		if err := errors.Join(t.awaitRoom(), t.resumeLines()); err != nil {
 			return errors.Join(err, tree.Discard())
 		}
 	}
