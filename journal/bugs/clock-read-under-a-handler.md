@@ -22,3 +22,14 @@ A thread with such a frame runs on in bursts, which may now pass `rt_sigreturn`.
 
 **What is left.** A handler that has used over 128 KiB of stack, or that has switched to another context, is not found. A stale frame in a buffer that a sleeping thread has never filled causes a needless refusal; no program has shown that.
 Go's handlers leave stale frames on stacks beside its threads' own, and those are told by the alternate stack that they name.
+
+## A deeper search: tried, and not kept
+
+`deep-handler-reads-a-wrong-clock` is what the bound of 128 KiB leaves. A build with a bound of 8 MiB was played against its script, and against `old-signal-frame-keeps-a-waiting-task-from-moving` with a buffer of 256 KiB.
+
+| Bound | A live handler with 256 KiB on its stack | A stale frame in an unfilled buffer of 256 KiB |
+|---|---|---|
+| 128 KiB | Missed | The task moves |
+| 8 MiB | Refused, rightly | Refused at every try, wrongly |
+
+The two stacks look alike: a frame that returns into the vDSO, far above the stack pointer. So any bound trades one fault for the other, and programs with a large buffer are likelier than handlers with one.

@@ -30,10 +30,11 @@ The end is absolute, and a task's clock counts the freeze. So nothing has to be 
 | Search the stack after the stop | The way to the stop has overwritten it. |
 | **The tracepoints** | Chosen. |
 
-**Two wrong guesses,** both caught by reading.
+**Three wrong guesses,** all caught by reading.
 
 - `TIF_SIGPENDING` was to tell a stop's wake-up from any other, but kernels give it different bits. The program tests the flags of job control instead.
 - A `SIGSTOP` that waits for the process was taken to mean that this thread is being stopped. Only the first thread is, until that has passed it on. Another could have noted one wait's end, and had it used for its next.
+- A thread without a filter was taken to be free to make any call. In seccomp's strict mode the waiter would have killed it.
 
 ## Cost
 
@@ -45,12 +46,13 @@ These were measured on four cores of a machine with a load of 60 to 90, so they 
 | The same for 200 such threads | 7 to 11 ms; 10 to 11 ms | 11 to 14 ms; 10 to 14 ms |
 | `timerfd_settime` anywhere on the host, for each mover that is at work | 272 ns | 308 ns |
 
-The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.6 MiB of the kernel's memory.
+The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.8 MiB of the kernel's memory.
 
 ## What differs still
 
 - A handler that runs between the waiter's reading of the clock and its call does not end the wait. Linux has the same gap, of a few instructions, at any call that it restarts.
 - `connect` under `SO_SNDTIMEO`, a send with `MSG_FASTOPEN`, and `io_uring_enter` still get `EINTR`. So does every wait on a kernel without those tracepoints, where the move warns of it, or whose vDSO has under 672 bytes to spare.
+  These are `move-ends-a-few-rare-waits`, which `TestAStopEndsNoRareWait` shows. A Unix socket cannot be polled for its `connect`, and TCP's gives `EALREADY` or `EISCONN` when it is made again.
 - A socket's timeout begins again if `ppoll` finds it ready and another thread takes the data first.
 
 **Tests.** `TestAStopEndsNoTimedWait`, `TestATimedWaitCountsTheStop` and `TestAStopRevivesNoWait` play thirteen calls under both kinds of stop. `TestTimersAndWaitsAreCarried` and `TestASignalInTheFreezeEndsATimedWait` move them by CRIU, and `TestAMoveEndsNoTimedWait` by a standby. Both scripts hold.

@@ -55,6 +55,14 @@ These differ from a call that was never stopped:
 - A cancellation that arrives in the few instructions between two calls skips the cleanups that rely on unwinding.
 - Unwinders no longer know the vDSO's last function, whose row the gate has taken.
 
+The half-shut socket is `finisher-changes-a-call`. `unix_poll` reports room only by the bytes that are queued, so nothing but a blocked send hears of that shutdown. These cures were reasoned, and none was built:
+
+| Cure | Why not |
+|---|---|
+| Send at once, without `ppoll` | A handler with `SA_RESTART` would repeat the send, so musl's `pthread_cancel` would never end it. That trades one hang for another. |
+| Give `ppoll` a timeout, and then send nothing to learn of `EPIPE` | The finisher takes a timeout for the call's end, and its code may never change. It would need a third piece of code in the vDSO. |
+| Set `SO_SNDTIMEO`, under which no call is restarted | The program's later calls would have that timeout. |
+
 **Tests.** `TestAStopCutsNoTransferShort` has each call under each kind of stop, with handlers, cancellation, a reset and a filter. `TestABlockedTransferStaysWhole` and `TestStateIsCarried/blocked_transfers` move them by each engine.
 
 Two more checks were made once, and are not in the suite. CRIU was made to treat the target's kernel as another for three moves, and the transfers stayed whole. And a Go program with its profiler on, a JVM and Python each wrote to a slow pipe through about 5,000 freezes, and every byte came in order.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/tests/known"
 )
 
 func TestARestoredWriterHearsOfRoom(t *testing.T) {
@@ -67,4 +69,27 @@ func TestARestoredUnixWriterHearsOfRoom(t *testing.T) {
 			closeSocket(ends[1])
 		}
 	}
+}
+
+// CRIU joins a stream's small messages, so a queue that had been full can be this short.
+func TestAUnixWriterWithAShortQueueGetsItsChosenSignal(t *testing.T) {
+	heard := make(chan os.Signal, 1)
+	signal.Notify(heard, unix.SIGUSR2)
+	defer signal.Stop(heard)
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	defer closeSocket(ends[1])
+	defer closeSocket(ends[0])
+	must(unix.Write(ends[0], []byte{0}))
+	must(unix.FcntlInt(uintptr(ends[0]), unix.F_SETOWN, os.Getpid()))
+	must(unix.FcntlInt(uintptr(ends[0]), unix.F_SETSIG, int(unix.SIGUSR2)))
+	must(unix.FcntlInt(uintptr(ends[0]), unix.F_SETFL, unix.O_ASYNC))
+	must(0, AwaitRoom(ends[0]))
+	must(unix.Read(ends[1], make([]byte, 1)))
+	var symptom error
+	select {
+	case <-heard:
+	case <-time.After(200 * time.Millisecond):
+		symptom = errors.New("no signal has come")
+	}
+	known.Fails(t, "criu-loses-a-unix-writers-chosen-signal", symptom)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/tests/known"
 )
 
 // stopsAround are the ways in which a move stops threads that sleep. Each calls during while the process is stopped.
@@ -43,7 +44,7 @@ func watchWaits(t *testing.T) (program string) {
 
 func TestAStopEndsNoTimedWait(t *testing.T) {
 	program := watchWaits(t)
-	for name, times := range map[string]int{"woken": 3, "handled": 2, "busy": 300, "cancelled": 2, "filtered": 1} {
+	for name, times := range map[string]int{"woken": 3, "handled": 2, "busy": 300, "cancelled": 2, "filtered": 1, "strict": 1} {
 		for how, stop := range stopsAround {
 			t.Run(name+"/"+how, func(t *testing.T) {
 				if err := playStops(t, program, name, times, func(pid int) error { return stop(pid, func() {}) }); err != nil {
@@ -78,6 +79,11 @@ func TestAStopRevivesNoWait(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAStopEndsNoRareWait(t *testing.T) {
+	symptom := playStops(t, watchWaits(t), "rare", 1, func(pid int) error { return stopsAround["freeze"](pid, func() {}) })
+	known.Fails(t, "move-ends-a-few-rare-waits", symptom)
 }
 
 func TestTheWaiterFitsItsPlace(t *testing.T) {

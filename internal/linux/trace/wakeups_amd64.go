@@ -23,8 +23,8 @@ type wakeup struct {
 	// deadline is by the machine's CLOCK_MONOTONIC, and offset is how far the thread's own is ahead of that.
 	deadline time.Duration
 	offset   unix.Timespec
-	// filter is the kernel's address of the thread's newest seccomp filter, or zero.
-	filter uint64
+	// mode is the thread's SECCOMP_MODE_, and filter is the kernel's address of its newest filter.
+	mode, filter uint64
 }
 
 // end returns the deadline by the thread's clock.
@@ -33,7 +33,7 @@ func (w *wakeup) end() time.Duration {
 	return min(w.deadline, forever) + time.Duration(w.offset.Nano())
 }
 
-// mostWakeups is how many notes are kept, which take 1.6 MiB. Each is read within its own stop, and newer ones displace it.
+// mostWakeups is how many notes are kept, which take 1.8 MiB. Each is read within its own stop, and newer ones displace it.
 const mostWakeups = 16 << 10
 
 // wakeups is shared by all of a process's moves, since each program runs for every timer that the machine cancels.
@@ -150,8 +150,8 @@ func (w *wakeup) allows(number, next uint64, ask func() bool) bool {
 	if w == nil {
 		return ask()
 	}
-	if w.filter == 0 {
-		return true
+	if w.mode != unix.SECCOMP_MODE_FILTER {
+		return w.mode == unix.SECCOMP_MODE_DISABLED
 	}
 	call := filteredCall{w.filter, number, next}
 	wakeups.Lock()
@@ -260,6 +260,7 @@ func (b wakeupBuilder) noteWakeup(kind timerKind) {
 	for name, to := range map[string]uintptr{
 		"nsproxy.time_ns.offsets.monotonic.tv_sec":  unsafe.Offsetof(note.offset),
 		"nsproxy.time_ns.offsets.monotonic.tv_nsec": unsafe.Offsetof(note.offset) + 8,
+		"seccomp.mode":   unsafe.Offsetof(note.mode),
 		"seccomp.filter": unsafe.Offsetof(note.filter),
 	} {
 		if b.Has("task_struct", name) { // A kernel may lack either feature.

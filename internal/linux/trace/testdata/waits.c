@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/sem.h>
+#include <sys/un.h>
 
 // These leave state that some moves refuse.
 struct wait;
@@ -122,6 +123,25 @@ static const char *ended(void) {
 	return wake_wait(waits) == -EINTR ? 0 : "it has gone on";
 }
 
+static struct sockaddr_un full = {AF_UNIX};
+
+static long by_timed_connect(struct wait *w) {
+	int client = socket(AF_UNIX, SOCK_STREAM, 0);
+	setsockopt(client, SOL_SOCKET, SO_SNDTIMEO, ROUGH_SPAN(w), sizeof(struct timeval));
+	return raw(SYS_connect, client, (long)&full, sizeof(sa_family_t) + 6, 4, 5, 6);
+}
+
+// The first connection fills the listener's queue, so the second waits.
+static const char *rare(void) {
+	struct wait w = {"", by_timed_connect, .milliseconds = HOUR};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(listener, &full, sizeof(sa_family_t)) || getsockname(listener, &full, &(socklen_t){sizeof full}) || listen(listener, 0) || by_timed_connect(&w)) abort();
+	begin_wait(&w, HOUR);
+	await_stops();
+	accept(listener, 0, 0), pthread_join(w.thread, 0);
+	return w.result ? "connect with SO_SNDTIMEO" : 0;
+}
+
 // A filter that kills for the waiter's call leaves the wait to end as at any stop.
 static const char *filtered(void) {
 	struct sock_filter code[] = {
@@ -130,6 +150,21 @@ static const char *filtered(void) {
 	};
 	if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code})) abort();
 	return ended();
+}
+
+static long by_strict_read(struct wait *w) {
+	setsockopt(w->ends[0], SOL_SOCKET, SO_RCVTIMEO, ROUGH_SPAN(w), sizeof(struct timeval));
+	if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_STRICT)) abort();
+	w->result = raw(SYS_read, w->ends[0], (long)&(char){0}, 1, 4, 5, 6);
+	return syscall(SYS_exit, 0);
+}
+
+// So does the strict mode.
+static const char *strict(void) {
+	struct wait w = {"", by_strict_read};
+	begin_wait(&w, HOUR);
+	await_stops();
+	return wake_wait(&w) == -EINTR ? 0 : "it was killed";
 }
 
 int main(int argc, char **argv) {
@@ -141,6 +176,8 @@ int main(int argc, char **argv) {
 	CASE(busy);
 	CASE(cancelled);
 	CASE(ended);
+	CASE(rare);
 	CASE(filtered);
+	CASE(strict);
 	abort();
 }

@@ -115,7 +115,7 @@ static long timeout_now(struct wait *w) {
 	if (!call_of(w, call)) return 0;
 	switch (call[0]) {
 	case SYS_epoll_wait: case SYS_epoll_pwait: return call[4];
-	case SYS_read: case SYS_recvfrom: case SYS_sendto: return w->milliseconds;
+	case SYS_read: case SYS_recvfrom: case SYS_sendto: case SYS_connect: return w->milliseconds;
 	case SYS_rt_sigtimedwait: case SYS_ppoll: span = (long *)call[3]; break;
 	case SYS_epoll_pwait2: case SYS_semtimedop: span = (long *)call[4]; break;
 	case SYS_io_getevents: case SYS_io_pgetevents: case SYS_select: case SYS_pselect6: span = (long *)call[5]; break;
