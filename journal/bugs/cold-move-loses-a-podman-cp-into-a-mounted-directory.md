@@ -15,7 +15,7 @@
 **Fix** (`podman/seal_binds.go`). Such a directory gets a read-only mount of itself when the volumes do, and loses it when the container has been removed or the move has aborted.
 A cold move then aborts if a file there has changed since the stop and is not as it was sent. It also aborts if a process has its root there or in a volume, as the child of `podman cp` does, since that may have entered before the cover.
 
-The host may have its own mount at that path. So a cover is known by what it is: read-only, and showing the very files that it hides. A directory that was read-only when the move began is never touched.
+The host may have its own mount at that path. So a cover is known by its noted id, and by what it is: read-only, and showing the very files that it hides. A directory that was read-only when the move began is never touched.
 
 **Cost.** The stale directory is read-only for everyone on the source, so it cannot be deleted at once. In six moves on crowded cores that lasted up to 2 s after `perch move` had returned. `perch-runc` [starts no container on it](container-started-after-a-move-keeps-a-read-only-directory.md) in that time.
 A cold move walks those directories and `/proc` once more, which was not timed.

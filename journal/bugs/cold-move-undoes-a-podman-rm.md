@@ -17,6 +17,6 @@ Under a restart policy it is Podman's cleanup that waits, with the container's l
 
 **Cost.** One empty file for each container that leaves.
 
-**What is left.** If the move aborts, it starts a containerd container again though a client has deleted its task. That call is the same as the one of a client that only clears up after an exit.
+**What is left.** If the move aborts, it starts a containerd container again though a client has deleted its task. That call is the same as the one of a client that only clears up after an exit. `TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted` is expected to fail.
 
 **Tests.** That script, and `TestARemovalThatMeetsAColdMoveFailsIfTheContainerLeaves`.

@@ -15,6 +15,6 @@
 
 **Fix** (`wrapper/claims.go`). `perch-runc` refuses a container with a writable mount at, inside or above such a directory, from the move's last round until the cover has gone. A directory that the target shares is never covered, and so bars nothing.
 
-**What is left.** A runtime that does not call `perch-runc` can still take the cover. So could a start that passes the check before the last round has ended, and makes its mounts only after the seal.
+**What is left.** A runtime that does not call `perch-runc` can still take the cover, as `TestAnotherRuntimesContainerCanWriteOnceAMoveHasEnded` shows. So could a start that passes the check before the last round has ended, and makes its mounts only after the seal.
 
 **Tests.** `TestNoContainerIsGivenADirectoryThatAMoveHasMadeReadOnly`, and `container-started-after-a-move-keeps-a-read-only-directory`.

@@ -24,6 +24,6 @@ If the pod had changed the group of the claim's root, or narrowed its mode, kube
 As `perch-runc` creates a container, a root that is setgid, open to its group, and in one of the container's additional groups shows that kubelet has applied an `fsGroup`. It notes that in the sandbox (`pod/groups.go`).
 If that root has changed since, the pod has an obstacle, which the controller hears of before it makes a twin. That costs one `stat` for each writable claim, at a start and at a check.
 
-Such a pod is refused and not carried, since nothing can keep kubelet from the files. The check is missed for a pod that an older `perch-runc` started, and for a root that changes between the check and the twin's start.
+Such a pod is refused and not carried, since nothing can keep kubelet from the files. The check is missed for a pod that an older `perch-runc` started, and for a root that changes between the check and the twin's start (`pod-move-opens-a-claim-whose-root-has-just-changed`).
 
-**Tests.** `TestATwinLeavesTheModesOfAClaimsFilesAlone`, `TestARootCountsAsChangedOnlyIfKubeletHadGivenItTheGroup`, both scripts, and `perch-drain-opens-a-claim-whose-root-is-private`.
+**Tests.** `TestATwinLeavesTheModesOfAClaimsFilesAlone`, `TestARootCountsAsChangedOnlyIfKubeletHadGivenItTheGroup`, the first two scripts, and `perch-drain-opens-a-claim-whose-root-is-private`.

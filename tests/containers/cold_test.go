@@ -2,6 +2,7 @@ package containers
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/runtime/runc"
+	"perch.example/perch/tests/known"
 )
 
 // runcRun starts the container "web" with no engine, from a bundle that both machines share.
@@ -196,4 +198,24 @@ func TestAnAbortedColdMoveForgetsTheHealthChecksThatItsStopFailed(t *testing.T) 
 	s.a.awaitSettled()
 	failCheck()
 	s.equal("its state", s.a.inspect("web", "{{.State.Status}} {{.State.Health.FailingStreak}}"), "running 1")
+}
+
+func TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted(t *testing.T) {
+	s, id := runtimes["containerd"](t, withKillableMovers)
+	s.dial(id, 7)
+	s.cold = true
+	received, release := s.b.holdAt("target: received")
+	moved := s.beginMove(id, s.b)
+	received()
+	answer := s.a.begin("ctr", "task", "delete", "--force", "web")
+	s.eventually("the delete waits", func() bool { return must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/deleting"))) != nil })
+	s.cancelMove(id)
+	release()
+	s.aborted(moved())
+	var undone error
+	if <-answer == nil {
+		s.a.prints("RUNNING", "ctr", "task", "list")
+		undone = errors.New("the delete succeeded, and the task runs again")
+	}
+	known.Fails(t, "aborted-cold-move-undoes-a-task-delete", undone)
 }

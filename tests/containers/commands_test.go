@@ -381,25 +381,51 @@ func TestARenameAfterTheLastRoundFailsOrIsKept(t *testing.T) {
 
 func TestNoContainerIsGivenADirectoryThatAMoveHasMadeReadOnly(t *testing.T) {
 	s := newPodmanSite(t, withKillableMovers)
-	s.cold = true
-	s.a.run("mkdir", "-p", "/var/lib/outer/mounted/inner", "/var/lib/outer/beside")
-	id := s.a.podmanRun("--volume", "/var/lib/outer/mounted:/mounted")
-	s.dial(id, 7)
+	finish := s.coverDirectory()
 	runJob := func(mount string) error {
 		_, err := s.a.try("podman", "run", "--rm", "--network", "none", "--volume", mount, s.image, "sh", "-c", ":")
 		return err
 	}
-	received, release := s.b.holdAt("target: received")
-	moved := s.beginMove(id, s.b)
-	received()
-	s.a.prints("/var/lib/outer/mounted ro,", "cat", "/proc/self/mountinfo")
 	for _, dir := range []string{"/var/lib/outer", "/var/lib/outer/mounted", "/var/lib/outer/mounted/inner"} {
 		s.refused(runJob(dir+":/job"), "try again in a moment")
 	}
 	s.check(runJob("/var/lib/outer/beside:/job"))
 	s.check(runJob("/var/lib/outer/mounted:/job:ro"))
-	release()
-	_ = moved() // On a crowded machine, the hold may have outlasted the source's patience.
-	s.a.awaitSettled()
+	finish()
 	s.check(runJob("/var/lib/outer/mounted:/job"))
+}
+
+// coverDirectory holds a cold move once it has made /var/lib/outer/mounted read-only. The result lets that move end.
+func (s *site) coverDirectory() (finish func()) {
+	s.cold = true
+	s.a.run("mkdir", "-p", "/var/lib/outer/mounted/inner", "/var/lib/outer/beside")
+	id := s.a.podmanRun("--volume", "/var/lib/outer/mounted:/mounted")
+	s.dial(id, 7)
+	received, release := s.b.holdAt("target: received")
+	moved := s.beginMove(id, s.b)
+	received()
+	s.a.prints("/var/lib/outer/mounted ro,", "cat", "/proc/self/mountinfo")
+	return func() {
+		release()
+		_ = moved() // On a crowded machine, the hold may have outlasted the source's patience.
+		s.a.awaitSettled()
+	}
+}
+
+func TestACoverGoesThoughADirectoryAboveItIsRenamed(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	finish := s.coverDirectory()
+	s.a.run("mv", "/var/lib/outer", "/var/lib/old")
+	s.a.run("mkdir", "-p", "/var/lib/outer/mounted") // for an abort to start the container on
+	finish()
+	s.a.run("rm", "-r", "/var/lib/old")
+}
+
+func TestAnotherRuntimesContainerCanWriteOnceAMoveHasEnded(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	finish := s.coverDirectory()
+	s.a.run("podman", "--runtime", "plain", "run", "--detach", "--name", "job", "--network", "none", "--volume", "/var/lib/outer/mounted:/job", s.image, "sleep", "9999")
+	finish()
+	_, err := s.a.try("podman", "exec", "job", "sh", "-c", ": >/job/file")
+	known.Fails(t, "other-runtime-keeps-a-read-only-directory", err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -235,4 +236,36 @@ func awaitCallers(ctx context.Context, t mover.Task, n *transit.Note) {
 		r.AwaitCallers(ctx)
 		return nil
 	})
+}
+
+// unsealTimeout is how long an agent that stops waits for Podman to remove one more container that has left. That is short,
+// since a restart keeps the host's other tasks off the network meanwhile.
+const unsealTimeout = 5 * time.Second
+
+// awaitUnsealing lets the sweep finish those removals, since the host's directories stay read-only until then.
+func (m *Mover) awaitUnsealing() {
+	left, progressed := m.countSealed(), time.Now()
+	for left > 0 {
+		if time.Since(progressed) > unsealTimeout {
+			m.Logger.Warn("the directories of containers that have left stay read-only until the agent has removed those, or the machine reboots")
+			return
+		}
+		m.poke()
+		time.Sleep(startEvery)
+		if now := m.countSealed(); now < left {
+			left, progressed = now, time.Now()
+		}
+	}
+}
+
+// countSealed returns how many tasks have left, and may still have some of the host's directories read-only.
+func (m *Mover) countSealed() (count int) {
+	sealsHost := func(c transit.Container) bool { return len(c.WritableBinds)+len(c.WritableDevices) > 0 }
+	all, _ := m.ownNotes() // The sweep reports a note that cannot be read.
+	for _, n := range all {
+		if n.Stage == transit.Gone && n.MaySeal && n.Current && slices.ContainsFunc(n.Containers, sealsHost) {
+			count++
+		}
+	}
+	return count
 }

@@ -87,8 +87,10 @@ func NewMover(cfg Config) *Mover {
 	return m
 }
 
-// Close leaves the containers of unfinished cold moves fit to be started by their owner.
+// Close leaves the containers of unfinished cold moves fit to be started by their owner, and the directories of containers
+// that have left writable.
 func (m *Mover) Close() {
+	defer m.awaitUnsealing()
 	all, err := m.ownNotes()
 	for _, n := range all {
 		if n.Stage != transit.Leaving || !n.Moving() || n.Engine() != transit.Containerd {

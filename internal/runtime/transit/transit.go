@@ -219,6 +219,23 @@ func (d Notes) Owed(n *Note, c Container) bool {
 // ClearOwed forgets those refusals.
 func (d Notes) ClearOwed(n *Note) error { return os.RemoveAll(d.mark(n, owedMark)) }
 
+// coversMark is a directory with an entry for each mount that has made one of the host's directories read-only.
+const coversMark = ".covers"
+
+// NoteCover remembers such a mount by its id, which outlasts a rename of a directory above it.
+func (d Notes) NoteCover(n *Note, mount uint64) error {
+	return os.MkdirAll(filepath.Join(d.mark(n, coversMark), fmt.Sprint(mount)), 0o700)
+}
+
+// HasCover reports whether NoteCover was given an id.
+func (d Notes) HasCover(n *Note, mount int) bool {
+	_, err := os.Stat(filepath.Join(d.mark(n, coversMark), fmt.Sprint(mount)))
+	return err == nil
+}
+
+// ForgetCovers undoes NoteCover.
+func (d Notes) ForgetCovers(n *Note) error { return os.RemoveAll(d.mark(n, coversMark)) }
+
 // AdmitPod fails if nothing of a Kubernetes pod may start. It reports whether a move has just left the pod here.
 func (d Notes) AdmitPod(uid string) (stays bool, err error) {
 	notes, err := d.All()
@@ -275,7 +292,7 @@ func (d Notes) Remove(n *Note) error {
 	if err := errors.Join(os.RemoveAll(d.Path(n)), os.RemoveAll(d.Path(n)+".new")); err != nil {
 		return err
 	}
-	return errors.Join(d.commit(n), d.ClearOwed(n), os.RemoveAll(d.mark(n, currentMark)))
+	return errors.Join(d.commit(n), d.ClearOwed(n), d.ForgetCovers(n), os.RemoveAll(d.mark(n, currentMark)))
 }
 
 func (d Notes) commit(n *Note) error {

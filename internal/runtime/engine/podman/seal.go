@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -65,13 +64,13 @@ func (s storage) mountAt(path string) *mountinfo.Info {
 	return nil
 }
 
-func (s storage) makeReadOnly() (failed error) {
+func (s storage) makeReadOnly(n *transit.Note) (failed error) {
 	for _, root := range s.layers {
 		failed = errors.Join(failed, setMount(unix.AT_FDCWD, root, unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
 	}
 	for _, dir := range s.volumes {
 		if s.mountAt(dir) == nil { // or it is covered already, or a tmpfs, which ends with its container
-			failed = errors.Join(failed, coverReadOnly(dir))
+			failed = errors.Join(failed, coverReadOnly(n, dir))
 		}
 	}
 	return failed
@@ -82,7 +81,7 @@ func setMount(dir int, path string, attr unix.MountAttr) error {
 }
 
 // coverReadOnly mounts a directory on itself. The mounts below it stay visible, and as writable as they were.
-func coverReadOnly(dir string) error {
+func coverReadOnly(n *transit.Note, dir string) error {
 	tree, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
 	if err != nil {
 		return &fs.PathError{Op: "open_tree", Path: dir, Err: err}
@@ -95,6 +94,13 @@ func coverReadOnly(dir string) error {
 	if err := setMount(tree, "", unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
 		return err
 	}
+	var cover unix.Statx_t
+	if err := unix.Statx(tree, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &cover); err != nil {
+		return os.NewSyscallError("statx", err)
+	}
+	if err := transit.Machine.NoteCover(n, cover.Mnt_id); err != nil {
+		return err
+	}
 	return os.NewSyscallError("move_mount", unix.MoveMount(tree, "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH))
 }
 
@@ -105,7 +111,7 @@ func SealStopped(n *transit.Note, stopped time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := s.makeReadOnly(); err != nil {
+	if err := s.makeReadOnly(n); err != nil {
 		return fmt.Errorf("make the stopped containers' files read-only: %w", err)
 	}
 	if err := s.sealStoppedBinds(n, stopped); err != nil {
@@ -151,7 +157,7 @@ func Seal(n *transit.Note) error {
 		return err
 	}
 	_, _, unsealed := s.sealBinds(n)
-	failed := errors.Join(unsealed, s.makeReadOnly())
+	failed := errors.Join(unsealed, s.makeReadOnly(n))
 	for _, root := range s.layers {
 		failed = errors.Join(failed, spoilWorkDir(filepath.Join(root, "../work")))
 	}
@@ -172,15 +178,27 @@ func Unseal(n *transit.Note) error {
 	if err != nil {
 		return err
 	}
-	failed := s.unsealBinds(n)
+	failed := errors.Join(s.uncover(n), s.unsealDevices(n))
 	for _, root := range s.layers {
 		failed = errors.Join(failed, setMount(unix.AT_FDCWD, root, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
 	}
-	for i, dir := range s.volumes {
-		m := s.mountAt(dir)
-		if m != nil && isReadOnly(m) && strings.HasSuffix(m.Root, "/"+n.Volumes[i].Name+"/_data") {
-			failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(dir, unix.MNT_DETACH)))
+	return failed
+}
+
+// uncover removes the mounts of coverReadOnly, wherever they are by now.
+func (s storage) uncover(n *transit.Note) (failed error) {
+	var covers []string
+	for _, m := range s.mounts {
+		if isReadOnly(m) && transit.Machine.HasCover(n, m.ID) && s.isCovered(m.Mountpoint) { // The kernel reuses ids.
+			covers = append(covers, m.Mountpoint)
 		}
 	}
-	return failed
+	slices.Sort(covers)
+	for _, path := range slices.Backward(slices.Compact(covers)) { // A cover takes those inside it along.
+		failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(path, unix.MNT_DETACH)))
+	}
+	if failed != nil {
+		return failed
+	}
+	return transit.Machine.ForgetCovers(n)
 }

@@ -3,7 +3,6 @@ package podman
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -89,7 +88,7 @@ func (s storage) sealBinds(n *transit.Note) (sealed []string, left files.Left, f
 			continue
 		}
 		if !s.isCovered(path) {
-			failed = errors.Join(failed, coverReadOnly(path))
+			failed = errors.Join(failed, coverReadOnly(n, path))
 		}
 		sealed = append(sealed, path)
 	}
@@ -118,17 +117,12 @@ func (s storage) isCovered(path string) bool {
 	})
 }
 
-// unsealBinds undoes sealBinds. A reboot has done that already.
-func (s storage) unsealBinds(n *transit.Note) (failed error) {
+// unsealDevices undoes what sealBinds does to those. A reboot has done that already.
+func (s storage) unsealDevices(n *transit.Note) (failed error) {
 	if !n.MaySeal || !n.Current {
 		return nil
 	}
-	binds, devices := writablePaths(n)
-	for _, path := range slices.Backward(binds) { // A cover takes those inside it along.
-		if s.isCovered(path) {
-			failed = errors.Join(failed, os.NewSyscallError("umount", unix.Unmount(path, unix.MNT_DETACH)))
-		}
-	}
+	_, devices := writablePaths(n)
 	for _, path := range devices {
 		if m := s.mountAt(path); m != nil && isReadOnly(m) {
 			failed = errors.Join(failed, setMount(unix.AT_FDCWD, path, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
