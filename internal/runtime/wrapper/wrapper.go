@@ -186,6 +186,11 @@ func (c call) create(r, known *Record) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.Engine == transit.Podman {
+		if err := dropNoCopy(config, r.Bundle); err != nil {
+			return err
+		}
+	}
 	var siblings []*Record
 	if r.Engine != "" && !r.Arrived { // One that arrives is given all this by its move.
 		if siblings, err = siblingsOf(config); err != nil {
