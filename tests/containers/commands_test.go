@@ -421,11 +421,11 @@ func TestACoverGoesThoughADirectoryAboveItIsRenamed(t *testing.T) {
 	s.a.run("rm", "-r", "/var/lib/old")
 }
 
-func TestAnotherRuntimesContainerCanWriteOnceAMoveHasEnded(t *testing.T) {
+func TestAnothersBindMountIsWritableOnceAMoveHasEnded(t *testing.T) {
 	s := newPodmanSite(t, withKillableMovers)
 	finish := s.coverDirectory()
-	s.a.run("podman", "--runtime", "plain", "run", "--detach", "--name", "job", "--network", "none", "--volume", "/var/lib/outer/mounted:/job", s.image, "sleep", "9999")
+	s.a.run("mount", "--bind", "/var/lib/outer/mounted", "/var/lib/outer/beside")
 	finish()
-	_, err := s.a.try("podman", "exec", "job", "sh", "-c", ": >/job/file")
+	_, err := s.a.try("touch", "/var/lib/outer/beside/file")
 	known.Fails(t, "other-runtime-keeps-a-read-only-directory", err)
 }
