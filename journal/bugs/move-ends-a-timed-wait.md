@@ -46,6 +46,8 @@ These were measured on four cores of a machine with a load of 60 to 90, so they 
 | The same for 200 such threads | 7 to 11 ms; 10 to 11 ms | 11 to 14 ms; 10 to 14 ms |
 | `timerfd_settime` anywhere on the host, for each mover that is at work | 272 ns | 308 ns |
 
+In whole moves by a standby, a container with eight threads in `epoll_wait` under containerd's filter showed no cost. Three runs of 11 moves each, in turns, had median freezes of 21.8, 24.7 and 20.6 ms without the fix, and 21.7, 21.9 and 21.3 with it. The worst were 30 and 70 ms, at a load of over 100. No drain was measured.
+
 The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.8 MiB of the kernel's memory.
 
 ## What differs still
