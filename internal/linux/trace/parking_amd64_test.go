@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ type saver struct {
 	thread  int
 	calls   *os.File
 	endCall func()
+	looks   atomic.Int64
 }
 
 func startSaver(t *testing.T) *saver {
@@ -83,6 +85,17 @@ func (s *saver) isTraced() bool {
 	return !bytes.Contains(must(os.ReadFile(procPath(s.thread, "status"))), []byte("TracerPid:\t0\n"))
 }
 
+// isInterrupted is for a Parking that has s.list. That looks again only after it has interrupted what its last look has found.
+func (s *saver) isInterrupted() bool {
+	if !s.isTraced() {
+		return false
+	}
+	for looks := s.looks.Load(); s.looks.Load() == looks; {
+		time.Sleep(time.Millisecond)
+	}
+	return true
+}
+
 // outwait runs something that must wait for the slow call, while the rest of the process runs.
 func (s *saver) outwait(t *testing.T, wait func() error) {
 	result := make(chan error, 1)
@@ -99,7 +112,10 @@ func (s *saver) outwait(t *testing.T, wait func() error) {
 	must(0, <-result)
 }
 
-func (s *saver) list() []int { return []int{s.pid} }
+func (s *saver) list() []int {
+	s.looks.Add(1)
+	return []int{s.pid}
+}
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
@@ -130,7 +146,12 @@ func TestAFreezeTakesOverAParkedThreadBeforeItsNextCall(t *testing.T) {
 	set(t, &longestPark, time.Hour)
 	s, parking := startSaver(t), new(Parking)
 	before := s.callsMade()
-	s.outwait(t, func() error { return parking.Await(t.Context(), s.list) })
+	// No answer is asked for meanwhile, since any thread that sleeps for an instant is now parked for good.
+	result := make(chan error, 1)
+	go func() { result <- parking.Await(t.Context(), s.list) }()
+	eventually(t, "the slow thread is interrupted", s.isInterrupted)
+	s.endCall()
+	must(0, <-result)
 	parked := parking.Take(s.pid)
 	must(0, parked.Run(func() error {
 		frozen, err := Freeze(s.pid, parked, Code{})
