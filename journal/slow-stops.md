@@ -29,6 +29,11 @@ Only the chosen one was built. The others fell to these arguments.
 | Park before asking for the turn | The turn may be many seconds away, and a parked thread may hold a lock that all need. |
 | Park every thread that is found in an uninterruptible sleep | Each round takes the lock of the task's memory, so ordinary threads are often found so, in `mmap` or a page fault. They would stall for the whole last round. |
 
+## A wrong guess
+
+The first version parked any thread for 400 ms at most, to keep every stall below 2 s. An independent test found two tasks that then never moved, though 0.7 moved them: `several-slow-writers-never-move`, whose three calls of 1.5 s end 0.5 s apart, and
+`saver-on-a-slow-link-never-moves`, whose last round takes 0.7 s. A thread may now wait twice as long as its own longest call, since whatever depends on it bears those calls already. The two drains take 7 and 11 s, with no abort.
+
 ## What a source remembers
 
 A slow stop is not the engine's fault, so it has a note of its own, and never bars a standby. The first three are fallbacks, which a move or a drain repeats at no cost in tries. Later ones are plain failures, so that a task which can never stop is named.
@@ -38,10 +43,11 @@ To make all of them plain failures would have let one chance delay abort a `perc
 
 - Each stop first reads one small file for each thread, while the task runs. The freeze's does so twice: at the turn, and after the last round of files.
 - A task holds its turn to freeze while it waits for its disk. Its host lets another in after 2 s.
-- A parked thread stands still for up to 0.8 s, which no report of a freeze includes.
+- A parked thread stands still for up to 0.8 s, or for four times as long as its own longest call. No report of a freeze includes that.
+- The freeze itself is no longer, within the noise. The median of 40 moves of a container with 50 threads was 16.9, 20.0, 17.8 and 16.1 ms before, and 17.6, 18.6, 17.4 and 18.4 ms after, in alternate runs on a shared machine.
 
 ## What is left
 
-- Threads whose long calls never end within 400 ms of each other are never parked together. The move then fails after 20 s, and says why.
+- A task whose calls take over 20 s does not move live. Each attempt fails, and says why.
 - A thread that begins a slow call in the last milliseconds before the freeze still costs that attempt, and a stall of 250 ms, or 1 s under CRIU.
 - A thread that is parked while a round opens its newborn process makes that round fail for the process.

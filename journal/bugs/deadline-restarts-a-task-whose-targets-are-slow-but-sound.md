@@ -11,7 +11,7 @@ A source also stops naming a move as soon as its stream goes on, and not a secon
 
 **Not chosen.** To try two targets at once. A task has one open move, and all of the protocol rests on that.
 
-**Cost.** A task whose first target does hang waits longer, and its second try has only 2 s to spare before it goes cold.
+**Cost.** A task whose first target does hang waits longer, and its second try has a third as long as the first had, or 2 s, before it goes cold.
 
 **What is left.** The deadline's rate is 50 MiB/s. On a much quicker link, a slow target of a large task is left though it might have finished.
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -149,6 +150,23 @@ func TestAMoveGoesOnByCRIUAfterALateRefusal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFreezeThatComesLateReadsTheCgroupsAgain(t *testing.T) {
+	s, id := runtimes["containerd"](t, withStandbys, withKillableMovers)
+	sh := s.dial(id, 7)
+	sh.tally()
+	stopping, release := s.a.holdAt("source: pause") // which follows the reading at its turn
+	result := s.beginMove(id, s.b)
+	stopping()
+	s.a.makeInnerCgroup()
+	time.Sleep(150 * time.Millisecond) // That reading is trusted for 100 ms.
+	release()
+	s.check(result())
+	sh.tally()
+	changes := s.lastChanges(id, 3)
+	s.equal("the earlier attempt's end", string(changes[0].Cause), string(client.Fallback))
+	s.equal("its engine", string(changes[2].Engine), string(client.CRIU))
 }
 
 func TestAContainerdContainerOutlivesItsMoverAtEveryStepOfAStandbysMove(t *testing.T) {

@@ -120,10 +120,13 @@ func (mv *move) awaitsTarget() bool {
 	return mv.task.state == prepared || mv.task.state == frozen || mv.streaming() && mv.out.stream.Waiting()
 }
 
+// copiesAhead reports whether a move's task still runs, and waits for no turn. A small one has its turn before its target is ready.
+func (mv *move) copiesAhead() bool { return mv.phase == asking || mv.phase == closing }
+
 // noteHoldUp goes by the stream alone, since a target reports progress for as long as it waits for a container runtime.
 func (mv *move) noteHoldUp(now time.Time) {
 	s, stream := &mv.out.stall, mv.out.stream
-	if mv.phase != asking || stream == nil || stream.Paced() || !mv.awaitsTarget() {
+	if !mv.copiesAhead() || stream == nil || stream.Paced() || !mv.awaitsTarget() {
 		s.heldSince = time.Time{}
 		return
 	}
@@ -135,7 +138,7 @@ func (mv *move) noteHoldUp(now time.Time) {
 // isHeldUp reports whether a move belongs in wire.Room.HeldUp.
 func (k *Keeper) isHeldUp(now time.Time, mv *move) bool {
 	s := &mv.out.stall
-	if mv.phase != asking || s.heldSince.IsZero() || mv.out.stream == nil || mv.out.stream.Progress() != s.heldAt {
+	if !mv.copiesAhead() || s.heldSince.IsZero() || mv.out.stream == nil || mv.out.stream.Progress() != s.heldAt {
 		return false
 	}
 	return now.Sub(s.heldSince) >= heldUpAfter && version.Number(k.version.Load()) >= version.V8

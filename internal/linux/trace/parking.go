@@ -20,9 +20,9 @@ import (
 var (
 	// slowCall is how long a call must go on for its thread to be parked. The stop itself can wait for a quicker one.
 	slowCall = 50 * time.Millisecond
-	// longestPark bounds a parked thread's wait for other slow threads, and again its wait for the stop. It may hold a lock
-	// that its whole task needs, so the sum stays well below 2 s.
-	longestPark = 400 * time.Millisecond
+	// usualPark bounds a parked thread's wait for other slow threads, and again its wait for the stop. It may hold a lock that its
+	// whole task needs, so the sum stays well below 2 s. Only a thread whose own calls take longer may wait longer.
+	usualPark = 400 * time.Millisecond
 	// parkTimeout bounds the wait for a moment at which all slow threads are parked. An agent gives a step 30 s.
 	parkTimeout = 20 * time.Second
 )
@@ -36,10 +36,12 @@ type Parking struct {
 	mu        sync.Mutex
 	processes map[int]*Parked
 	expiry    *time.Timer
+	// longestCalls has the longest time that each thread has taken to stop, since the last release.
+	longestCalls map[Thread]time.Duration
 }
 
 // Await returns once no thread of the listed processes is in a slow call. Those that were stay parked until they are taken
-// or released, or for 400 ms. If no such moment comes, the error is [ErrSlow].
+// or released, or for their parkLimit. If no such moment comes, the error is [ErrSlow].
 func (p *Parking) Await(ctx context.Context, list func() (pids []int)) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -51,9 +53,32 @@ func (p *Parking) Await(ctx context.Context, list func() (pids []int)) error {
 		return err
 	}
 	if len(p.processes) > 0 {
-		p.expiry = time.AfterFunc(longestPark, p.Release)
+		p.expiry = time.AfterFunc(p.leastLimit(), p.expire)
 	}
 	return nil
+}
+
+// parkLimit returns for how long a thread may stay parked. Whatever waits for it already bears its calls, and threads whose calls
+// are alike can all be parked together only if each waits for about as long as one takes.
+func (p *Parking) parkLimit(t Thread) time.Duration {
+	return max(usualPark, min(2*p.longestCalls[t], parkTimeout/2))
+}
+
+func (p *Parking) leastLimit() time.Duration {
+	least := max(usualPark, parkTimeout)
+	for _, process := range p.processes {
+		for _, t := range process.threads {
+			least = min(least, p.parkLimit(t.Thread))
+		}
+	}
+	return least
+}
+
+// expire lets all threads go, and keeps what has been learnt of their calls for the next Await.
+func (p *Parking) expire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.release()
 }
 
 func (p *Parking) await(ctx context.Context, list func() []int) error {
@@ -85,7 +110,7 @@ func (p *Parking) await(ctx context.Context, list func() []int) error {
 // returns the longest time for which one of them has been awaited.
 func (p *Parking) tend() (longest time.Duration, awaited int) {
 	for pid, process := range p.processes {
-		process.threads = slices.DeleteFunc(process.threads, process.letsGo)
+		process.threads = slices.DeleteFunc(process.threads, func(t *parkedThread) bool { return p.letsGo(process, t) })
 		if len(process.threads) == 0 {
 			process.Release()
 			delete(p.processes, pid)
@@ -111,6 +136,9 @@ func (p *Parking) interruptSleepers(pid int) int {
 	}
 	if p.processes == nil {
 		p.processes = map[int]*Parked{}
+	}
+	if p.longestCalls == nil {
+		p.longestCalls = map[Thread]time.Duration{}
 	}
 	p.processes[pid] = process
 	all := process.group()
@@ -138,6 +166,7 @@ func (p *Parking) Release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.release()
+	clear(p.longestCalls)
 }
 
 func (p *Parking) release() {
@@ -213,7 +242,7 @@ func (p *Parked) group() (all group) {
 }
 
 // letsGo reports whether a thread is no longer one of the parked.
-func (p *Parked) letsGo(t *parkedThread) bool {
+func (p *Parking) letsGo(process *Parked, t *parkedThread) bool {
 	err := t.peek()
 	if errors.Is(err, ErrSlow) {
 		return false
@@ -224,11 +253,12 @@ func (p *Parked) letsGo(t *parkedThread) bool {
 	}
 	if t.stoppedAt.IsZero() {
 		t.stoppedAt = time.Now()
+		p.longestCalls[t.Thread] = max(p.longestCalls[t.Thread], t.stoppedAt.Sub(t.interruptedAt))
 	}
-	if t.stoppedAt.Sub(t.interruptedAt) >= slowCall && time.Since(t.stoppedAt) < longestPark {
+	if t.stoppedAt.Sub(t.interruptedAt) >= slowCall && time.Since(t.stoppedAt) < p.parkLimit(t.Thread) {
 		return false
 	}
-	p.do(func() { _ = releaseSlow([]Thread{t.Thread}, Call.failsAtStop) }) // It may have been killed.
+	process.do(func() { _ = releaseSlow([]Thread{t.Thread}, Call.failsAtStop) }) // It may have been killed.
 	return true
 }
 

@@ -143,7 +143,7 @@ func TestOpenInKeepsNoThreadWaitingForAnothersSlowCall(t *testing.T) {
 
 func TestAFreezeTakesOverAParkedThreadBeforeItsNextCall(t *testing.T) {
 	set(t, &slowCall, 0)
-	set(t, &longestPark, time.Hour)
+	set(t, &usualPark, time.Hour)
 	s, parking := startSaver(t), new(Parking)
 	before := s.callsMade()
 	// No answer is asked for meanwhile, since any thread that sleeps for an instant is now parked for good.

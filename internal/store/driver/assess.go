@@ -286,7 +286,9 @@ func (r *drainer) cancelArrivals(now time.Time, h *state.Host) {
 
 func (r *drainer) hurry(s *source, task addr.ID, a *assessed) {
 	if mv := r.m.MoveOf(task); mv != nil && mv.Drain == r.drain.Key() && !mv.Cold() {
-		r.noteFlow(mv)
+		if s.copyTime <= r.timeLeft(r.now) { // At a lower speed the same target is sure to be too late, and another may not be.
+			r.noteFlow(mv)
+		}
 		r.cancelMove(mv, state.DeadlineNear)
 	}
 	if s.Hurried = true; !a.hurried {

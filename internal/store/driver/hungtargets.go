@@ -17,6 +17,9 @@ import (
 // switchTime is what it takes to cancel a move, and for a quick host to begin the next.
 const switchTime = 2 * time.Second
 
+// The next host need not be quick, so it gets at least a third as long as the first has had.
+const waitPerSpare = 3
+
 // leaveHungTargets does that once for a task at most. tasks are all of the source's.
 func (r *drainer) leaveHungTargets(now time.Time, s *source, tasks []addr.ID) {
 	for _, id := range r.roomOf(s.host).heldUp {
@@ -25,13 +28,16 @@ func (r *drainer) leaveHungTargets(now time.Time, s *source, tasks []addr.ID) {
 			continue
 		}
 		t, a := r.drain.Task(mv.Task.ID).For(mv.Cold()), r.known(mv.Task.ID)
-		needed := switchTime + coldSlack
+		needed := coldSlack
 		if a.Cold.Possible() { // so a live move must end before it would go cold
 			needed += a.StopTimeout + s.copyTime
 		}
+		nextMove := switchTime
 		if !mv.Cold() {
-			needed += r.liveCopyTime(now, s, tasks)
+			nextMove += r.liveCopyTime(now, s, tasks)
 		}
+		age := r.m.Since(mv.Begun) + now.Sub(r.stamped)
+		needed += max(nextMove, age/waitPerSpare)
 		if r.timeLeft(now) > needed || len(t.FailedAt) > 0 || t.To != "" {
 			continue
 		}
