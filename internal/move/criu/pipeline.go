@@ -518,7 +518,11 @@ func (p *Pipeline) restoreAll(ctx context.Context, t mover.Task, state io.Reader
 	for i := range p.trees {
 		jobs.Go(func() error { return p.restore(ctx, t, &p.trees[i], p.stages[i], found[i]) })
 	}
-	if err := errors.Join(jobs.Wait(), p.paths.noteMade()); err != nil {
+	unrestored := jobs.Wait()
+	if unrestored != nil {
+		_ = p.inNetwork(t, p.paths.noteAnothers) // Otherwise every socket is taken for the restore's.
+	}
+	if err := errors.Join(unrestored, p.paths.noteMade()); err != nil {
 		return err
 	}
 	for i, tree := range p.trees { // only now, since one tree may serve another
@@ -553,6 +557,9 @@ func (p *Pipeline) restore(ctx context.Context, t mover.Task, tree *Tree, stage 
 	connections := sync.OnceValues(func() (map[int][]reopening, error) { return readConnections(images) })
 	go func() { _, _ = connections() }()
 	if err := followCgroups(images, found.CgroupFiles); err != nil {
+		return err
+	}
+	if err := p.paths.guardListeners(*tree, found.Files, images); err != nil {
 		return err
 	}
 	if err := freeTerminals(found.Terminals); err != nil {

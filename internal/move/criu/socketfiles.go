@@ -18,6 +18,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/runtime/runc"
 )
 
@@ -157,10 +158,9 @@ func (s *descriptors) spareUnboundFiles(images Images) error {
 		return nil
 	}
 	// CRIU uses a connection's own name for nothing else.
-	const established, outside = 1, 1 // TCP_ESTABLISHED, and CRIU's USK_EXTERN
 	return editEntries(images.path("files.img"), func(e *fdinfo.FileEntry) error {
 		u := e.GetUsk()
-		if u.GetState() == established && u.GetType() != unix.SOCK_DGRAM && u.GetUflags()&outside == 0 {
+		if u.GetState() == unixEstablished && u.GetType() != unix.SOCK_DGRAM && u.GetUflags()&unixExternal == 0 {
 			u.Name, u.NameDir, u.Deleted, u.FilePerms = []byte{}, nil, nil, nil
 		}
 		return nil
@@ -228,6 +228,10 @@ type claim struct {
 	locks map[place]*os.File
 	// aside has the paths at which the source's own socket was, each with the file that the restore left there, if any.
 	aside map[string]fileID
+	// found has the file that each path had when no socket was using it.
+	found map[string]fileID
+	// anothers has the paths of aside that something else has bound since.
+	anothers map[string]bool
 }
 
 // A place is a name in a directory.
@@ -241,7 +245,7 @@ const asideSuffix = ".perch-moving"
 
 // take fails if another has one of the paths. onMachine gives where this machine has one, or nothing if it is private.
 func (c *claim) take(files []socketFile, onMachine func(socketFile) string) error {
-	c.locks, c.aside = map[place]*os.File{}, map[string]fileID{}
+	c.locks, c.aside, c.found = map[place]*os.File{}, map[string]fileID{}, map[string]fileID{}
 	type found struct {
 		path string
 		id   fileID
@@ -273,11 +277,12 @@ func (c *claim) take(files []socketFile, onMachine func(socketFile) string) erro
 		if slices.ContainsFunc(files, func(f socketFile) bool { return f.File == t.id }) { // both hosts are on this machine
 			continue
 		}
-		if used, err := inUse(t.path); err != nil {
+		if used, err := sockets.InUse(t.path); err != nil {
 			return err
 		} else if used {
 			return pathTaken(t.path)
 		}
+		c.found[t.path] = t.id
 	}
 	for _, t := range there {
 		if !slices.ContainsFunc(files, func(f socketFile) bool { return f.File.Inode == t.id.Inode && f.File.Made == t.id.Made }) {
@@ -321,28 +326,6 @@ func (c *claim) lock(path string) error {
 	return pathTaken(path)
 }
 
-// inUse reports whether a socket is bound to a file. It asks with a datagram socket, so no server sees a connection.
-func inUse(path string) (bool, error) {
-	file, err := os.OpenFile(path, unix.O_PATH, 0) // whose link fits in an address
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = file.Close() }()
-	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return false, os.NewSyscallError("socket", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	switch err := unix.Connect(fd, &unix.SockaddrUnix{Name: ownLink(file)}); {
-	case errors.Is(err, unix.ECONNREFUSED):
-		return false, nil
-	case err == nil, errors.Is(err, unix.EPROTOTYPE), errors.Is(err, unix.EPERM):
-		return true, nil
-	default:
-		return false, fmt.Errorf("find out whether %s is in use: %w", path, err)
-	}
-}
-
 // fileAt returns the zero fileID if there is no file.
 func fileAt(path string) (fileID, error) {
 	info, err := os.Lstat(path)
@@ -357,6 +340,9 @@ func fileAt(path string) (fileID, error) {
 // noteMade is for when CRIU has ended, whether or not it failed.
 func (c *claim) noteMade() (failed error) {
 	for path := range c.aside {
+		if c.anothers[path] {
+			continue
+		}
 		made, err := fileAt(path)
 		c.aside[path], failed = made, errors.Join(failed, err)
 	}

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // originSuffix names the symbolic link that says where a file which is set aside belongs. It is made first and in the same
@@ -115,6 +118,18 @@ func emptyAside(dir string) (origins []string, err error) {
 	return origins, nil
 }
 
+// staysInUse tells a resident's socket from one that the restore has bound in the place of the arrival's file. The copy has been
+// killed, but may take a moment to close its own.
+func staysInUse(path string) bool {
+	const closingTimeout, nap = 2 * time.Second, 5 * time.Millisecond
+	for end := time.Now().Add(closingTimeout); time.Now().Before(end); time.Sleep(nap) {
+		if used, _ := sockets.InUse(path); !used { // Its removal meets any failure.
+			return false
+		}
+	}
+	return true
+}
+
 // unmake removes a file if it is still the arrival's alone. After a power cut, states has each in which the journal has a
 // file, since either may be behind the other.
 func unmake(path string, step message, states map[seal]bool) error {
@@ -125,7 +140,7 @@ func unmake(path string, step message, states map[seal]bool) error {
 			return err
 		}
 		was, is := step.stamp(), sealOf(stampOf(now), true)
-		ours := stampOf(now).identity() == was.identity() || now.isSocket() || was.ino == 0 && (now.size == 0 || isHidden(path))
+		ours := stampOf(now).identity() == was.identity() || now.isSocket() && !staysInUse(path) || was.ino == 0 && (now.size == 0 || isHidden(path))
 		last := sealOf(was, step.flags.has(flagFinal))
 		if states != nil && sealed.Ino != 0 {
 			last = sealed
