@@ -21,6 +21,9 @@ It believes a set only if the program then repeats the kernel's choice for 24 fl
 
 **A wrong guess.** The first program hashed a datagram's destination, and repeated nothing. The kernel hashes the address that the socket is bound to, which is usually the wildcard.
 
+**A fault of the first fix.** It bound connected sockets before the others, so the copy's group had one more socket than the source's. A server with a connected socket for each client then lost its standby.
+A standby now binds those last (`TestEachDescriptorIsCarriedOrRefused/connected-udp-ports`).
+
 **Cost.**
 
 - A mover spends about 50 ms on the keys, before the freeze, and only for a task with such a socket. The freeze loads one program for each group.
@@ -30,7 +33,9 @@ It believes a set only if the program then repeats the kernel's choice for 24 fl
 **What is left.** Flows still change workers in these cases, which the manual lists:
 
 - The source's kernel has another hash, or does not let BPF find its functions. Only 7.3 was tried.
-- The group has a connected socket, or its sockets are in several containers.
+- The group has a connected socket, and CRIU carries the task or the kernel keeps that socket in the group. CRIU binds it before the others.
+- Its sockets are in several containers.
 - The cluster's version is 0.7, whose hosts would refuse a group that has the program.
 
 **Tests.** `TestTheProgramFollowsItsGroup`, `TestAGroupInAnotherNamespaceRepeatsTheChoices`, `TestEachDescriptorIsCarriedOrRefused/shared-udp-ports`, `TestWhatAMoveHasReplacedMovesAgain/shared_udp_ports`, and both scripts.
+`move-sends-udp-flows-beside-a-connected-socket-to-other-workers` is expected to fail.

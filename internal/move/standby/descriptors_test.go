@@ -57,6 +57,7 @@ func TestEachDescriptorIsCarriedOrRefused(t *testing.T) {
 		{kind: "own-connections", user: nobody},
 		{kind: "ended-own-connections", user: nobody},
 		{kind: "shared-udp-ports", user: nobody},
+		{kind: "connected-udp-ports", user: nobody},
 		{kind: "saved-stream", user: root},
 		{kind: "barred-file", user: nobody},
 		{kind: "socket-of-a-passing-user", user: root},

@@ -66,7 +66,7 @@ func (u *udpSocket) read(s *Source, r *fileRecord) error {
 	}
 	u.Local, u.Remote = socket.ends()
 	if socket.maySharePort() {
-		place, err := s.tree.company().ports.Place(s.fileAt(r), s.hasTargetOf08())
+		place, err := s.placeOf(r)
 		if err != nil {
 			return err
 		}

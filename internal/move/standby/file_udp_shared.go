@@ -13,7 +13,14 @@ import (
 
 // maySharePort is true of a UDP socket that others may be chosen over.
 func (r *socketRecord) maySharePort() bool {
-	return r.Ends.LocalPort != 0 && r.Ends.RemotePort == 0 && r.Options.ReuseAddress+r.Options.ReusePort != 0
+	return r.Ends.LocalPort != 0 && r.Options.ReuseAddress+r.Options.ReusePort != 0
+}
+
+func (s *Source) placeOf(r *fileRecord) (udpports.Place, error) {
+	if r.Socket.Ends.RemotePort != 0 {
+		return udpports.Connected, nil
+	}
+	return s.tree.company().ports.Place(s.fileAt(r), s.hasTargetOf08())
 }
 
 // foresee spares the freeze the search for this host's keys.
@@ -44,15 +51,17 @@ func (sharedPortKind) receiveAll(tree *StandbyTree) error {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b waiting) int { return udpports.Compare(*a.Place, *b.Place) })
-	bound := udpports.Tally{}
 	for _, w := range all {
-		err := borrow(w.holder.pidfd, w.fd, func(own int) error {
-			if err := w.start(w.fd, own); err != nil || !bound.Completes(*w.Place) {
-				return err
-			}
-			return tree.engine.steer(own, *w.Place.Keys)
-		})
-		if err != nil {
+		if err := borrow(w.holder.pidfd, w.fd, func(own int) error { return w.start(w.fd, own) }); err != nil {
+			return err
+		}
+	}
+	bound := udpports.Tally{}
+	for _, w := range all { // Only now, since queues are filled by the kernel's own choice.
+		if !bound.Completes(*w.Place) {
+			continue
+		}
+		if err := borrow(w.holder.pidfd, w.fd, func(own int) error { return tree.engine.steer(own, *w.Place.Keys) }); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,9 @@ type Place struct {
 // The orders of a port's sockets start from these. Those that are in no group were bound before any group, or after one.
 const beforeGroups, inGroups, afterGroups = 0, 1 << 24, 2 << 24
 
+// Connected is the place of a connected socket. As in a server that gives each client one, it is bound after those that are not.
+var Connected = Place{Order: 3 << 24}
+
 // A Survey reads the sockets of a task that cannot run. Its zero value is ready, and it is safe for concurrent use.
 type Survey struct {
 	mu sync.Mutex
@@ -92,8 +95,8 @@ func Compare(a, b Place) int { return cmp.Compare(a.Order, b.Order) }
 // A Tally counts the copies that a target has bound, by their groups.
 type Tally map[uint32]int
 
-// Completes counts one more, and reports whether its group is now whole and should be steered. A group that has a connected socket
-// never is. Its numbers change with every client, so no program can rely on them.
+// Completes counts one more, and reports whether its group is now whole and should be steered. A group that still counts a
+// connected socket never is. Its numbers change with every client, so no program can rely on them.
 func (t Tally) Completes(p Place) bool {
 	if p.Keys == nil {
 		return false

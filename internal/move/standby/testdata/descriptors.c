@@ -410,6 +410,29 @@ static void shared_udp_ports(void) {
 	}
 }
 
+// A server of DTLS gives each client a connected socket of its own port. Each move finds a datagram unread at both.
+static void connected_udp_ports(void) {
+	struct sockaddr_in6 at[] = {address("::1", 8008), address("::", 8009)};
+	int servers[2], sessions[2], known[2], stranger = socket(AF_INET6, SOCK_DGRAM, 0);
+	for (int i = 0; i < 2; i++) {
+		struct sockaddr_in6 to = address("::1", 8008 + i);
+		CHECK(!connect(known[i] = socket(AF_INET6, SOCK_DGRAM, 0), (void *)&to, sizeof to));
+		int both[] = {servers[i] = socket(AF_INET6, SOCK_DGRAM, 0), sessions[i] = socket(AF_INET6, SOCK_DGRAM, 0)};
+		for (int j = 0; j < 2; j++) CHECK(!setsockopt(both[j], SOL_SOCKET, SO_REUSEPORT, &(int){1}, sizeof(int)) && !bind(both[j], (void *)&at[i], sizeof *at));
+		to = address("::1", port_of(known[i]));
+		CHECK(!connect(sessions[i], (void *)&to, sizeof to));
+	}
+	for (;;) {
+		for (int i = 0; i < 2; i++) {
+			struct sockaddr_in6 to = address("::1", 8008 + i);
+			put(known[i], "known");
+			CHECK(sendto(stranger, "new", 3, 0, (void *)&to, sizeof to) == 3);
+		}
+		await_question();
+		for (int i = 0; i < 2; i++) CHECK(gives(sessions[i], "known") && gives(servers[i], "new"));
+	}
+}
+
 static void loop(const char *host, int *ends) {
 	struct sockaddr_in6 any = address("::", 0);
 	int server = socket(AF_INET6, SOCK_STREAM, 0);
@@ -798,6 +821,7 @@ int main(int argc, char **argv) {
 	CHECK(!bind(listener, (void *)&(struct sockaddr_in6){AF_INET6, htons(7000)}, sizeof(struct sockaddr_in6)));
 	for (char *c = argv[1]; *c; c++) *c = *c == '-' ? '_' : *c;
 	KIND(shared_udp_ports);
+	KIND(connected_udp_ports);
 	KIND(ended_own_connections);
 	KIND(saved_stream);
 	KIND(barred_file);
