@@ -12,3 +12,4 @@ To take them always would add calls in the restored process to every small freez
 **What is left.** CRIU still binds the ports of connections over loopback, of those with two descriptors, and of those that are opening or closing. Nothing frees a bound port while its socket lives.
 
 **Test.** The script.
+`criu-binds-the-ports-of-connections-with-two-descriptors` is expected to fail.

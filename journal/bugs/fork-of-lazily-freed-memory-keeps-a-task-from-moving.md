@@ -13,3 +13,4 @@ The cgroup must have the container's own limit. The freeze never does this, sinc
 Only version 1 was run.
 
 **Test.** The script, under both engines.
+`TestACgroupOfVersion1IsReclaimedThoughItsHostHasSwap` is expected to fail.

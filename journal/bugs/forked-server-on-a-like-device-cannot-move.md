@@ -16,3 +16,4 @@ The target finds that place by the fields around it. A search for the right numb
 **What is left.** CRIU forks its processes itself, in the freeze, so such a server still aborts its move under that engine. So may one whose workers are forked a few in each round.
 
 **Tests.** The script, and `TestAnIDThatWasWrittenAheadIsTakenBackUnlessItIsInTheList`.
+`forked-server-on-a-like-device-cannot-move-by-criu` is expected to fail.

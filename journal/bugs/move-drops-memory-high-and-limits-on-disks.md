@@ -15,3 +15,4 @@ The freeze compares them again, as it does the other limits.
 `cpu.idle`, `io.latency`, `io.bfq.weight` and the limits on huge pages, RDMA and miscellaneous resources still arrive only if the container was started with them.
 
 **Tests.** `TestTheLimitsOfBothVersionsAreCopied`, on files that stand for both versions, and `move-drops-a-limit-on-a-disk`.
+`TestEveryLimitOfVersion2IsCopied` is expected to fail.

@@ -13,3 +13,4 @@
 **What is left.** CRIU still restores such a connection if it has two descriptors, or is among under 16 plain ones in a process with 32 sockets or more.
 
 **Tests.** The script, and `TestAShortRequestAndItsFINStayOneSegment`.
+`criu-resets-half-closed-connections-with-two-descriptors` is expected to fail.

@@ -20,3 +20,4 @@
 **What is left.** A file that another process on the target holds open keeps its name in use, and so its old attributes, until its cache's timeout or the task's own `open`.
 
 **Test.** `TestATargetForgetsWhatItHasCachedOfAShare`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test was not played again.
+`TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere` is expected to fail.

@@ -1,6 +1,12 @@
 package headroom
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"perch.example/perch/tests/known"
+)
 
 func TestLazilyFreedPagesAreThoseOnFilesListsThatNoFileHas(t *testing.T) {
 	for stat, want := range map[string]uint64{
@@ -12,4 +18,16 @@ func TestLazilyFreedPagesAreThoseOnFilesListsThatNoFileHas(t *testing.T) {
 			t.Errorf("%q gives %d, want %d", stat, got, want)
 		}
 	}
+}
+
+func TestACgroupOfVersion1IsReclaimedThoughItsHostHasSwap(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(dir+"/memory.force_empty", nil, 0o600); err != nil || reclaimerOf(dir, 1<<20, true) == nil {
+		t.Fatal("it is not reclaimed even without swap:", err)
+	}
+	var symptom error
+	if reclaimerOf(dir, 1<<20, false) == nil {
+		symptom = errors.New("nothing takes its shared pages, so its move is refused")
+	}
+	known.Fails(t, "fork-of-lazily-freed-memory-keeps-a-task-from-moving", symptom)
 }

@@ -26,17 +26,16 @@ func FileReclaimer(pid int, limit uint64) func() {
 		if page := uint64(os.Getpagesize()); own/page != limit/page {
 			return nil
 		}
-		return reclaimerOf(dir, limit)
+		var machine unix.Sysinfo_t
+		return reclaimerOf(dir, limit, unix.Sysinfo(&machine) == nil && machine.Totalswap == 0)
 	}
 	return nil
 }
 
 // reclaimerOf's function has no error, since the kernel fails whenever it finds less than was asked for.
-func reclaimerOf(dir string, bytes uint64) func() {
+func reclaimerOf(dir string, bytes uint64, lacksSwap bool) func() {
 	write := func(file, text string) error { return os.WriteFile(filepath.Join(dir, file), []byte(text), 0) }
 	has := func(file string) bool { return unix.Access(filepath.Join(dir, file), unix.F_OK) == nil }
-	var machine unix.Sysinfo_t
-	lacksSwap := unix.Sysinfo(&machine) == nil && machine.Totalswap == 0
 	if !has("memory.reclaim") { // It is of version 1, or older than Linux 5.19.
 		if !has("memory.force_empty") || !lacksSwap {
 			return nil

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"perch.example/perch/tests/known"
 )
 
 func TestATouchedConfigurationIsRefused(t *testing.T) {
@@ -75,4 +77,15 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 			t.Errorf("got  %s\nwant %s", got, c.want)
 		}
 	}
+}
+
+func TestEveryLimitOfVersion2IsCopied(t *testing.T) {
+	dir, resources := t.TempDir(), map[string]any{}
+	must(0, os.WriteFile(dir+"/cpu.idle", []byte("1\n"), 0o600))
+	must(0, cgroups{"": dir}.copyTo(resources))
+	var symptom error
+	if len(resources) == 0 {
+		symptom = errors.New("cpu.idle is dropped")
+	}
+	known.Fails(t, "move-drops-memory-high-and-limits-on-disks", symptom)
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/tests/known"
 )
 
 // mountShare shows a directory as a network file system would, with its own device and caches.
@@ -190,6 +192,34 @@ func TestATargetForgetsWhatItHasCachedOfAShare(t *testing.T) {
 	if seen := look(); seen != "5 false true" {
 		t.Errorf("the size, the old name and the new name are %s at the target", seen)
 	}
+	m.commit(t)
+}
+
+func TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere(t *testing.T) {
+	needs(t, "bindfs")
+	if !isolated(t) {
+		return
+	}
+	server := fill(t, t.TempDir(), "log", "1")
+	a, b := pair(t, Tree{Kind: Bind})
+	mountShare(t, server, a.dir, "")
+	mountShare(t, server, b.dir, ",attr_timeout=600,entry_timeout=600")
+	m := begin(a, b)
+	must(t, m.step(false))
+	held, err := os.Open(b.dir + "/log")
+	must(t, err)
+	defer held.Close()
+	_, err = held.Stat()
+	must(t, err)
+	shell(t, a.dir, "printf 2345 >>log")
+	must(t, m.step(true))
+	seen, err := os.Stat(b.dir + "/log")
+	must(t, err)
+	var symptom error
+	if seen.Size() != 5 {
+		symptom = fmt.Errorf("its size is %d at the target", seen.Size())
+	}
+	known.Fails(t, "moved-task-reads-the-targets-stale-cache-of-nfs", symptom)
 	m.commit(t)
 }
 
