@@ -101,6 +101,18 @@ func TestTheLargestTaskTakesTheNextShareOfTheLink(t *testing.T) {
 	}
 }
 
+func TestAMuchLargerTaskTakesASpareShareOfItsSourcesLink(t *testing.T) {
+	c := newCopiers(t)
+	c.converge = func(addr.ID) time.Duration { return time.Hour }
+	for i, size := range []uint64{gib, gib, 2 * gib, 3 * gib, 30 * gib} {
+		c.move(addr.ID(100+i), size, hostA, []addr.Locator{hostB, hostC}[min(i/2, 1)])
+		c.run(10 * time.Millisecond)
+	}
+	if want := []addr.ID{100, 101, 103}; !slices.Equal(c.began, want) {
+		t.Errorf("these began: %v, want %v", c.began, want)
+	}
+}
+
 func TestAHardWriterTakesTheNextTurnToFreeze(t *testing.T) {
 	c := newCopiers(t)
 	c.cores, c.freeze = handoff.Cores{All: 4}, 100*time.Millisecond

@@ -14,6 +14,9 @@ const (
 	// One copy leaves the link idle while its runtimes begin and end. More than two would each be too slow to catch up
 	// with a task's writes.
 	shares = 2
+	// The largest tasks take the longest to check, so others may have the shares by then. A drain lasts until its largest task
+	// has gone, so a move that has spareFactor times the bytes of one of those gets a spare share at its source.
+	spareFactor = 3
 	// busyRetry is for when a target's word that it has a share again is lost.
 	busyRetry = time.Second
 	// A state that takes longer than its precedence at a target may be slow by its source's fault.
@@ -64,7 +67,7 @@ func (k *Keeper) targetBusy(now time.Time, mv *move) {
 }
 
 func (k *Keeper) shareLink(now time.Time) {
-	for l := &k.link; len(l.out) < shares && len(l.line) > 0; {
+	for l := &k.link; len(l.out) <= shares && len(l.line) > 0; {
 		mv, retry := l.choose(now)
 		if mv == nil {
 			k.timers.Set(&l.timer, retry)
@@ -81,6 +84,7 @@ func (k *Keeper) shareLink(now time.Time) {
 func (l *link) choose(now time.Time) (chosen *move, retry time.Time) {
 	for _, mv := range l.line {
 		switch {
+		case !l.hasShareFor(mv):
 		case mv.out.askAt.After(now):
 			retry = timer.Earliest(retry, mv.out.askAt)
 		case !slices.ContainsFunc(l.out, func(other *move) bool { return other.peer == mv.peer }):
@@ -90,6 +94,11 @@ func (l *link) choose(now time.Time) (chosen *move, retry time.Time) {
 		}
 	}
 	return chosen, retry
+}
+
+func (l *link) hasShareFor(mv *move) bool {
+	isMuchSmaller := func(other *move) bool { return spareFactor*other.task.size <= mv.task.size }
+	return len(l.out) < shares || slices.ContainsFunc(l.out, isMuchSmaller)
 }
 
 // admit gives an arriving move a share, if there is one.
