@@ -24,6 +24,7 @@ mention were all models.
 | [cost-of-the-fixes-of-0-8](cost-of-the-fixes-of-0-8.md) | What they cost a drain, together |
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [bypass](bypass.md) | A connection between the movers: its design, what it gains, and what it does to a full host |
+| [mount-lock](mount-lock.md) | Why the longest freezes waited for tables of mounts, and the two cures that were tried |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [freeze-on-a-busy-host](freeze-on-a-busy-host.md) | Where a standby's freeze waits in a drain: cores, links and repeated work |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |

@@ -1,0 +1,36 @@
+# The lock on mounts, in a freeze
+
+## The problem
+
+In a calm drain of 100 containers on one machine, the median freeze was 40 ms, and each run had several of 200 to 540.
+In the 13 longest of one run, the pages had been sent by 45 ms. The rest was in the last round of files, at either end, and in the checks of a standby's mounts.
+
+A trace of every uninterruptible sleep of a mover, over 24 s of that drain, named one lock: the kernel's `namespace_sem`, which all mount namespaces share.
+
+| A mover slept in | Times | In all, s | Longest, ms |
+|---|---|---|---|
+| A read of a table of mounts | 19,501 | 141 | 95 |
+| The close of a detached mount | 1,433 | 16 | 101 |
+| `open_tree` | 739 | 7 | 81 |
+| `mount`, `move_mount`, `pivot_root` and `umount` | 1,262 | 12 | 967 |
+
+A table is read a page at a time, and each page takes the lock. By reading the code, a freeze so takes it about twenty times in turn. The kernel gives the lock to a waiting reader as it wakes that reader.
+A preparation is light, and its threads waited for a core about five times as long as they ran. So each held the lock for milliseconds before it read a byte, with a writer and then the freeze behind it.
+
+## The options
+
+The scenario was `container-rack` with its traffic, and a third of its memory. The builds ran in turn on an otherwise idle machine of 32 threads, with the stamps on. Each cell has seeds 61012 and 61013.
+
+| Option | Cores stolen | Freezes, ms: median | p90 | Longest | Worst group's p99 stall, ms | Drain, s |
+|---|---|---|---|---|---|---|
+| None | 1.37; 0.08 | 53; 46 | 144; 164 | 209; 217 | 364; 341 | 34.0; 31.4 |
+| A freeze uses the machine's table from the round before | 0.64; 0.06 | 43; 34 | 115; 91 | 219; 190 | 474; 440 | 34.3; 28.7 |
+| **A mover has a freeze's weight while it reads or changes mounts** | 1.74; 0.04 | 43; 33 | **72; 56** | **119; 118** | **1,487;** 301 | 32.4; 25.3 |
+
+The weight was chosen. It gains more, and changes no check. The old table would miss a new mount, and leaves the reads of the container's and the neighbours' tables in the freeze.
+
+**It does not shorten the worst stall,** which is the busy redis's wait for a core in the midst of its copy. The run with 1,487 ms lost the most time to the hypervisor, and nearly every group stalled in it. The weight may have had a part in that, since it also lifts the mover's copy for those moments.
+
+An idle mover has an empty root, so it now sets its weight through the directory that it has open. `TestAMoverThatHasDroppedItsMountsBecomesLightAgain` shows that. No test shows the gain.
+
+The benchmark's six hosts share one kernel, and so one lock. A real host has only its own movers in that queue, and should gain less. That was not measured.
