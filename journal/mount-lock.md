@@ -25,12 +25,22 @@ The scenario was `container-rack` with its traffic, and a third of its memory. T
 |---|---|---|---|---|---|---|
 | None | 1.37; 0.08 | 53; 46 | 144; 164 | 209; 217 | 364; 341 | 34.0; 31.4 |
 | A freeze uses the machine's table from the round before | 0.64; 0.06 | 43; 34 | 115; 91 | 219; 190 | 474; 440 | 34.3; 28.7 |
-| **A mover has a freeze's weight while it reads or changes mounts** | 1.74; 0.04 | 43; 33 | **72; 56** | **119; 118** | **1,487;** 301 | 32.4; 25.3 |
+| A mover has a freeze's weight while it reads or changes mounts | 1.74; 0.04 | 43; 33 | **72; 56** | **119; 118** | **1,487;** 301 | 32.4; 25.3 |
 
-The weight was chosen. It gains more, and changes no check. The old table would miss a new mount, and leaves the reads of the container's and the neighbours' tables in the freeze.
+The weight gains more, and changes no check. The old table would miss a new mount, and leaves the reads of the container's and the neighbours' tables in the freeze.
 
 **It does not shorten the worst stall,** which is the busy redis's wait for a core in the midst of its copy. The run with 1,487 ms lost the most time to the hypervisor, and nearly every group stalled in it. The weight may have had a part in that, since it also lifts the mover's copy for those moments.
 
-An idle mover has an empty root, so it now sets its weight through the directory that it has open. `TestAMoverThatHasDroppedItsMountsBecomesLightAgain` shows that. No test shows the gain.
+## Why neither is in the product
+
+The weight was committed as "Give a mover a freeze's weight while it holds the lock on mounts", and removed by the next commit. `full-host` has no such queue, and its worst stall was longer with the weight in each of three pairs.
+The fault scripts had not been played with it either. It is worth bringing back once they have, and once more pairs have shown whether that cost is real.
+
+| `full-host`, seeds 61031 to 61033, in turn | p99 stall, ms | Median freeze | Drain, s | Cores stolen |
+|---|---|---|---|---|
+| Without | 40, 42, 36 | 19, 18, 19 | 8.7, 8.0, 8.2 | 0.05, 0.01, 0.02 |
+| With | 44, 53, 41 | 19, 19, 18 | 8.3, 8.7, 8.4 | 0.02, 0.02, 0.02 |
+
+An idle mover has an empty root, so that commit sets its weight through the directory that it has open.
 
 The benchmark's six hosts share one kernel, and so one lock. A real host has only its own movers in that queue, and should gain less. That was not measured.

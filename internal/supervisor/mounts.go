@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/fsmount"
-	"perch.example/perch/internal/move/priority"
 )
 
 // A container's mover needs the machine's mounts as they are when it takes the task, and adds private ones. A process with
@@ -36,7 +35,6 @@ func copyMounts() (*os.File, error) {
 
 // replaceMounts makes a tree that is attached nowhere the root of the caller's namespace, and drops all that was there.
 func replaceMounts(tree int) error {
-	defer priority.HurryForMounts()()
 	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, "/", unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 		return os.NewSyscallError("move_mount", err)
 	}

@@ -79,17 +79,6 @@ func (c Cgroup) SetWeight(weight int) error {
 	return os.WriteFile(filepath.Join(c.Dir(), c.weighting().file), []byte(strconv.Itoa(weight)), 0)
 }
 
-// SetWeightAt is SetWeight for a caller that has the cgroup's directory open, and may no longer have it mounted.
-func (c Cgroup) SetWeightAt(dir *os.File, weight int) error {
-	fd, err := unix.Openat(int(dir.Fd()), c.weighting().file, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return os.NewSyscallError("openat", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	_, err = unix.Write(fd, []byte(strconv.Itoa(weight)))
-	return os.NewSyscallError("write", err)
-}
-
 // Raise puts someone else's cgroup before its siblings until Lower, which any process may call. It reports whether it has,
 // which it does not if the cgroup is as heavy already.
 func (c Cgroup) Raise() (bool, error) {

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
-	"perch.example/perch/internal/move/priority"
 )
 
 // surroundings are the contents of a container's namespaces, but for its network's. A standby's are made by runc from the
@@ -76,7 +75,6 @@ type surroundingsReader struct {
 // openSurroundings takes the container's first process, and the mount points of the machine's paths. isLarge is given each
 // tmpfs, which is open at place.
 func openSurroundings(pid int, binds []string, isLarge func(m *mountinfo.Info, place int) bool) (_ *surroundingsReader, err error) {
-	defer priority.HurryForMounts()()
 	r := &surroundingsReader{tops: map[string]*os.File{}}
 	defer func() {
 		if err != nil {
@@ -209,7 +207,6 @@ var errMountsChanged = errors.New("the container's mounts changed during the mov
 // checkMounts fails if they are not as they were at first. The rename of a directory moves the mounts below it, and the kernel
 // announces no change, so the table is read again.
 func (r *surroundingsReader) checkMounts() error {
-	defer priority.HurryForMounts()()
 	events, err := poll(int(r.mounts.Fd()), unix.POLLPRI)
 	if err != nil {
 		return err
@@ -290,7 +287,6 @@ func (r *surroundingsReader) checkIPC(s *surroundings) (err error) {
 }
 
 func (r *surroundingsReader) close() {
-	defer priority.HurryForMounts()()
 	r.process.close()
 	_, _ = r.mounts.Close(), r.queues.Close()
 	for _, top := range r.tops {

@@ -21,6 +21,6 @@ func (g *group) changeLight(change func(int) int) {
 	defer g.mu.Unlock()
 	g.light = change(g.light)
 	if g.hurries == 0 {
-		_ = g.SetWeightAt(g.lock, g.light)
+		_ = g.SetWeight(g.light)
 	}
 }

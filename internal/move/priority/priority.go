@@ -3,7 +3,7 @@
 //
 //  1. A mover's process calls [Enter], and from then on has a cgroup of its own at the top of the hierarchy. Joining a cgroup
 //     waits for an RCU grace period, which is longer than a short freeze, whereas changing a weight takes microseconds.
-//  2. That cgroup is light, except under [Hurry]: while the task is frozen, or any task may be waiting for the mover.
+//  2. That cgroup is light, except under [Hurry]: while the task is frozen, or may be waiting for the mover.
 //  3. [Raise] also lifts the task's own cgroups, in which its threads stop and are rebuilt. [RaiseParents] lifts those
 //     above them while the mover waits for those threads.
 //  4. [Sweep] undoes what a killed mover has left.
@@ -136,11 +136,11 @@ func (g *group) count(change int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.hurries == 0 {
-		_ = g.SetWeightAt(g.lock, g.RaisedWeight())
+		_ = g.SetWeight(g.RaisedWeight())
 	}
 	g.hurries += change
 	if g.hurries == 0 {
-		_ = g.SetWeightAt(g.lock, g.light)
+		_ = g.SetWeight(g.light)
 	}
 }
 

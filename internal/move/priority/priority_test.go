@@ -42,9 +42,6 @@ func playMover(task string) {
 		func() { relax = Hurry() },
 		func() { lower() },
 		func() { relax() },
-		func() { relax = HurryForMounts() },
-		func() { _ = unix.Chroot("/dev") }, // A mover that may not do this keeps its mounts.
-		func() { relax() },
 	} {
 		lines.Scan()
 		step()
@@ -154,21 +151,6 @@ func TestAFreezeComesFirstOnlyWhileItLasts(t *testing.T) {
 	r.step()
 	if got := r.weight(r.mover); got != light {
 		t.Errorf("after the freeze the mover has %d, want %d", got, light)
-	}
-}
-
-func TestAMoverThatHasDroppedItsMountsBecomesLightAgain(t *testing.T) {
-	r := newRig(t)
-	light := r.weight(r.mover)
-	for range 13 {
-		r.step()
-	}
-	if got, want := r.weight(r.mover), r.mover.RaisedWeight(); got != want {
-		t.Errorf("while it drops them it has %d, want %d", got, want)
-	}
-	r.step()
-	if got := r.weight(r.mover); got != light {
-		t.Errorf("it then has %d, want %d", got, light)
 	}
 }
 

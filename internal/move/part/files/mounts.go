@@ -7,8 +7,6 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/move/priority"
 )
 
 // kernelTypes are the file systems that show a machine's state, and store no files.
@@ -45,10 +43,7 @@ func isReadOnly(m *mountinfo.Info) bool { return strings.HasPrefix(m.Options, "r
 // A mountTable lists a namespace's mounts.
 type mountTable []*mountinfo.Info
 
-func readMounts() (mountTable, error) {
-	defer priority.HurryForMounts()()
-	return mountinfo.GetMounts(nil)
-}
+func readMounts() (mountTable, error) { return mountinfo.GetMounts(nil) }
 
 // of returns the mount that has a file, or an empty one if that is in another namespace.
 func (t mountTable) of(s status) *mountinfo.Info {

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/inodes"
-	"perch.example/perch/internal/move/priority"
 )
 
 const (
@@ -251,7 +250,6 @@ func (u *users) eachOther(due func(pid string) bool, visit func(process)) error 
 
 // addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.
 func (u *users) addMounts(other process, isMachines bool) (read bool) {
-	defer priority.HurryForMounts()()
 	who := other.name()
 	text, err := os.ReadFile(other.dir + "/mountinfo")
 	if err != nil || other.hasJoinedTask() {

@@ -12,8 +12,6 @@ import (
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/move/priority"
 )
 
 // A View is what a container's process has mounted, beside the machine's mounts. It reads both once, at the first need.
@@ -32,7 +30,6 @@ func NewMounts() Mounts { return Mounts{sync.OnceValues(readMounts)} }
 // NewView returns the view of a process.
 func NewView(pid int, machines Mounts) View {
 	return View{top: fmt.Sprintf("/proc/%d/root", pid), ours: machines.table, theirs: sync.OnceValues(func() (mountTable, error) {
-		defer priority.HurryForMounts()()
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
 		if err != nil {
 			return nil, err
