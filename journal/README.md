@@ -25,6 +25,7 @@ mention were all models.
 | [copy-speed](copy-speed.md) | What binds `container-rack`'s copies and freezes, and what each change gained |
 | [bypass](bypass.md) | A connection between the movers: its design, what it gains, and what it does to a full host |
 | [mount-lock](mount-lock.md) | Why the longest freezes waited for tables of mounts, and the two cures that were tried |
+| [one-machine-at-0-8](one-machine-at-0-8.md) | Every run of the drains that fit one machine beside 0.7, with each target and what stands in its way |
 | [host-schedule](host-schedule.md) | Weights and admission for a host's moves |
 | [freeze-on-a-busy-host](freeze-on-a-busy-host.md) | Where a standby's freeze waits in a drain: cores, links and repeated work |
 | [resident-mover](resident-mover.md) | What a move costs, and why movers are a pool of warm processes |
