@@ -73,11 +73,6 @@ bugs:
     text: >-
       If most replicas' disks are rolled back and no node remembers a later commit, later commits vanish without warning. A disk from when the store had one replica and no host can also confirm writes alone. Restore a backup instead, and destroy such images.
     scripts: [disks-go-back-in-time, old-disk-without-hosts-serves-alone]
-  - name: throttles-backlog-fails-a-pods-liveness-probe
-    kind: lost data
-    text: >-
-      If a busy pod is copied over a slow link, its clients' requests queue up, and its liveness probe can time out behind them, so that kubelet restarts it. Give the probe a longer timeout.
-    scripts: [throttles-backlog-fails-a-pods-liveness-probe]
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -108,7 +103,7 @@ bugs:
   - name: move-loses-a-late-signal
     kind: wrong answer
     text: >-
-      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond, plus 0.25 ms for each of its processes. So is one that is sent to a single thread late in a freeze, and a `SIGURG`, `SIGCHLD`, `SIGTRAP`, `SIGSTOP` or `SIGCONT` at any time in one. Send it through containerd or Podman, which wait for the move's end.
+      A signal that is sent to a task's process id, as by `kill` or plain runc, is lost if the source has released the task, or does so within about a millisecond (10 ms in a task of 1,000 processes). So is one that is sent to a single thread late in a freeze, and a `SIGURG`, `SIGCHLD`, `SIGTRAP`, `SIGSTOP` or `SIGCONT` at any time in one. Send it through containerd or Podman, which wait for the move's end.
     tests:
       - {package: internal/move/standby, name: TestASignalAfterTheLastRoundIsCarried}
   - name: criu-parts-a-mapping-from-its-descriptor
@@ -172,13 +167,14 @@ bugs:
   - name: move-tears-a-line-of-a-proc-file
     kind: wrong answer
     text: >-
-      A task that has read part of a file in `/proc` can get half a line of it after a live move.
-    scripts: [move-tears-a-line-of-a-proc-file]
+      A task that has read part of a line in `/proc` can get the rest of another after a live move, if that line has changed, or if the file is not a common one such as `smaps` or `status`. Nearby lines can be skipped or repeated.
+    tests:
+      - {package: tests/memory, name: TestAMoveTearsNoLineWithACounter}
   - name: move-sends-udp-flows-to-other-workers
     kind: wrong answer
     text: >-
-      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if one of its sockets is connected, its sockets are in several containers, or the source's kernel hashes unlike Linux 7.3.
-    scripts: [move-sends-udp-flows-to-other-workers, move-gives-a-udp-port-back-to-its-older-socket]
+      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if CRIU carries it and one of its sockets is connected, if its sockets are in several containers, or if the source's kernel hashes unlike Linux 7.3.
+    scripts: [move-sends-udp-flows-beside-a-connected-socket-to-other-workers]
   - name: move-to-a-larger-host-overruns-a-table-of-processors
     kind: wrong answer
     text: >-
@@ -189,6 +185,8 @@ bugs:
     text: >-
       A moved task can see the old size of a file on NFS that it has just written, if another process on the target holds that file open.
     stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
+    tests:
+      - {package: internal/move/part/files, name: TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere}
   - name: woken-gateway-repeats-a-request
     kind: wrong answer
     text: >-
@@ -198,8 +196,8 @@ bugs:
   - name: criu-binds-the-ports-of-a-few-connections
     kind: wrong answer
     text: >-
-      After a move by CRIU, a process with under 16 connections keeps their ephemeral ports from other destinations, so with a very small range of ports `connect` can fail.
-    scripts: [criu-binds-the-ports-of-a-few-connections]
+      After a move by CRIU, a connection keeps its ephemeral port from other destinations if it has two descriptors, goes over loopback, or is opening or closing. With a very small range of ports, a `connect` can then fail.
+    scripts: [criu-binds-the-ports-of-connections-with-two-descriptors]
   - name: answer-comes-from-another-service-of-the-same-pod
     kind: wrong answer
     text: >-
@@ -239,8 +237,8 @@ bugs:
   - name: restore-displaces-a-socket
     kind: wrong answer
     text: >-
-      If a service binds a Unix path just as CRIU restores a task that has that path, the task takes it, and gets the service's clients. Give each its own path.
-    scripts: [restore-displaces-a-socket]
+      A move by CRIU takes a Unix path from a service that binds it on the target during the restore, if the task's socket is a datagram socket, or a listener that was renamed, has a relative path or has a client waiting. Give each its own path.
+    scripts: [restore-displaces-a-datagram-socket]
   - name: raw-clock-goes-back
     kind: wrong answer
     text: >-
@@ -527,6 +525,8 @@ bugs:
     text: >-
       A move drops `cpu.idle`, `io.latency` and limits on huge pages if they were set on the container's cgroup, and a `daemon-reload` at the target may reset `memory.zswap.max`.
     stock: [move-drops-memory-high-and-limits-on-disks]
+    tests:
+      - {package: internal/move/criu, name: TestEveryLimitOfVersion2IsCopied}
   - name: freeze-outlasts-its-forecast
     kind: other promise
     text: >-
@@ -582,8 +582,9 @@ bugs:
   - name: fork-of-lazily-freed-memory-keeps-a-task-from-moving
     kind: other promise
     text: >-
-      A container whose processes share more than a sixteenth of its limit in pages that were freed with `MADV_FREE` before a fork moves only cold. A dry run says so.
-    scripts: [fork-of-lazily-freed-memory-keeps-a-task-from-moving]
+      Before Linux 6.11, or under cgroup v1 on a host with swap, a container moves only cold if its processes share more than a sixteenth of its limit in pages that were freed with `MADV_FREE` before a fork. A dry run says so.
+    tests:
+      - {package: internal/linux/headroom, name: TestACgroupOfVersion1IsReclaimedThoughItsHostHasSwap}
   - name: full-link-stalls-a-stream
     kind: other promise
     text: >-
@@ -619,8 +620,8 @@ bugs:
   - name: move-resets-half-closed-new-connections
     kind: other promise
     text: >-
-      If a client has sent its request and its end of file to a server whose accept queue is full, a move resets that connection. Give the server a backlog that fits its bursts.
-    scripts: [move-resets-half-closed-new-connections]
+      If a client has sent its request and its end of file to a server whose accept queue is full, the client's move by CRIU can reset that connection, as when it has two descriptors. Give the server a backlog that fits its bursts.
+    scripts: [criu-resets-half-closed-connections-with-two-descriptors]
   - name: cut-resets-connections-that-cookies-were-opening
     kind: other promise
     text: >-
@@ -630,7 +631,7 @@ bugs:
     kind: other promise
     text: >-
       Under CRIU, a server with many libraries and forked workers under a tight memory limit aborts its live move in the freeze, unharmed, if its libraries' device number is in use at the target too. A dry run does not foresee that.
-    scripts: [forked-server-on-a-like-device-cannot-move]
+    scripts: [forked-server-on-a-like-device-cannot-move-by-criu]
   - name: interrupted-podman-stop-bars-a-cold-move
     kind: other promise
     text: >-
