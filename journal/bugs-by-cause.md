@@ -42,6 +42,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [The CRIU mover cannot tell a `chmod` of `config.json` from a `cp -p` over it](bugs/criu-cannot-tell-a-chmod-from-a-copy.md)
 - [A container of `ctr run --rm --rootfs` was stopped for a cold move](bugs/ctr-rm-with-a-rootfs-moves-cold.md)
 - [A deadline assumed 50 MiB/s for files](bugs/deadline-assumed-a-fast-link.md)
+- [A deadline kept a crawling target for its cold move](bugs/deadline-keeps-a-crawling-target-for-its-cold-move.md)
 - [A DEL before the agent had started left its task](bugs/del-before-the-agent-leaves-the-task.md)
 - [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
 - [A device was known by its name, and a namespace by its path](bugs/device-and-namespace-known-by-name.md)
@@ -143,6 +144,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A task was listed with a checkpoint whose process had died](bugs/dead-checkpoint-is-still-listed.md)
 - [Dead peers' probes kept live connections asleep](bugs/dead-peers-starve-live-probes.md)
 - [A deadline let a task arrive, and forgot tasks whose check had failed](bugs/deadline-misses-arrivals-and-failed-checks.md)
+- [A deadline waited too long for a small task's hung target](bugs/deadline-waits-too-long-for-a-hung-target.md)
 - [A deadline waited twice for a hung target](bugs/deadline-waits-twice-for-a-hung-target.md)
 - [Connections to a deleted task hung](bugs/deleted-address-hangs.md)
 - [Deleted clients left their streams behind](bugs/deleted-clients-leave-streams.md)
@@ -450,6 +452,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [`lsof` makes a busy Node unmovable](bugs/lsof-makes-a-busy-node-unmovable.md)
 - [Every movable program had the same process id](bugs/movable-programs-shared-one-pid.md)
 - [A move reset half-closed new connections](bugs/move-resets-half-closed-new-connections.md)
+- [A moved container with a shared volume could not start again](bugs/moved-container-with-a-shared-volume-never-restarts.md)
 - [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
 - [A moved task read the target's stale cache of NFS](bugs/moved-task-reads-the-targets-stale-cache-of-nfs.md)
 - [A semaphore from `sem_open` kept its task from moving](bugs/named-semaphore-stops-a-move.md)
@@ -485,6 +488,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A container that was attached while its agent started stayed cut off](bugs/add-while-the-agent-starts.md)
 - [A stream that both ends closed never ended](bugs/both-ends-close-and-never-end.md)
 - [Cancelling a container's move crashed the target's agent](bugs/cancelled-move-crashes-its-target.md)
+- [A standby misses a change of limits just before its freeze](bugs/change-just-after-the-turn-is-unseen.md)
 - [A revived checkpoint delivers a message again (open)](bugs/checkpoint-delivers-a-message-again.md)
 - [A client deleted a moving container's snapshot despite the wrapper's hold](bugs/client-deletes-a-snapshot-past-the-wrappers-hold.md)
 - [A cold move left a dependent sidecar stopped](bugs/cold-move-kills-a-dependent-sidecar.md)
@@ -515,6 +519,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A pod that moved with its owner was orphaned, or deleted](bugs/pods-that-move-together-lose-their-owner.md)
 - [Now and then a movable program got a process id that no target had free](bugs/program-got-a-reserved-process-id.md)
 - [A directory that was being renamed aborted a move](bugs/renamed-directory-aborts-a-move.md)
+- [A restore displaced a socket that was bound meanwhile](bugs/restore-displaces-a-socket.md)
 - [A move that was retried to the same target destroyed the task](bugs/retried-move-kills-the-task.md)
 - [Two quick link bounces lost a task's default routes](bugs/second-bounce-loses-the-ipv6-routes.md)
 - [A second move took a container that a cold move had yet to restart](bugs/second-cold-move-leaves-a-containers-files-in-run.md)
@@ -566,6 +571,7 @@ Work was left unfinished, or a fact was kept only in the memory of a process tha
 - [A step was killed with its agent, or outlived it, and some had no ending](bugs/step-outlives-its-agent.md)
 - [A node with neither its agent nor perch-services kills healthy pods](bugs/stopped-agent-and-services-fail-a-liveness-probe.md)
 - [A stopped agent has kubelet kill healthy pods](bugs/stopped-agent-fails-a-pods-liveness-probe.md)
+- [A cover outlasted its move](bugs/stopped-agent-leaves-a-directory-read-only.md)
 - [A new data directory was not synced, and no test noticed a missing sync](bugs/syncs-that-nothing-checked.md)
 - [With no controller, a pod moved into a deleted twin](bugs/twin-deleted-without-a-controller-kills-its-pod.md)
 - [The store showed a name that DNS could still give to its previous holder](bugs/unspread-name-is-shown.md)

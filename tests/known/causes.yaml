@@ -49,6 +49,7 @@ census-drops-a-running-target: lost-history
 census-ignores-a-large-account: limit
 census-skips-live-routers: lost-history
 census-triples-memory: limit
+change-just-after-the-turn-is-unseen: race
 change-over-diverges-a-replica-of-the-last-build: releases
 changed-agent-loses-live-tasks: guess
 changelog-omits-changed-answers: interface
@@ -161,6 +162,7 @@ dead-nodes-pod-blocks-a-drain: partial-view
 dead-peers-starve-live-probes: missed-case
 deadline-assumed-a-fast-link: guess
 deadline-dropped-a-spread: timer
+deadline-keeps-a-crawling-target-for-its-cold-move: guess
 deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
 deadline-restarts-a-task-whose-targets-are-slow-but-sound: timer
@@ -168,6 +170,7 @@ deadline-stands-still-without-a-leader: timer
 deadline-stops-only-64-containers-at-once: limit
 deadline-tries-every-cut-host-before-its-sound-target: partial-view
 deadline-waited-for-a-spread: timer
+deadline-waits-too-long-for-a-hung-target: missed-case
 deadline-waits-twice-for-a-hung-target: missed-case
 del-before-the-agent-leaves-the-task: guess
 del-during-a-move: race
@@ -442,6 +445,7 @@ move-to-a-larger-host-overruns-a-table-of-processors: not-carried
 move-undoes-a-podman-rename: missed-case
 move-unshares-the-loaders-pages: side-effect
 move-uses-up-a-proxys-outgoing-ports: not-carried
+moved-container-with-a-shared-volume-never-restarts: platform
 moved-jvm-cannot-kill-its-child: not-carried
 moved-pod-keeps-its-old-memory-limit: platform
 moved-pod-loses-what-it-makes: not-carried
@@ -618,6 +622,7 @@ restarted-services-forgets-a-udp-sockets-dead-backend: half-done
 restarted-sidecar-is-parted-from-its-pod: platform
 restore-admits-a-revoked-machine-until-a-receipt: lost-history
 restore-closes-a-new-listener: lost-history
+restore-displaces-a-socket: race
 restore-drill-takes-the-fleet: lost-history
 restore-drops-a-racks-cordon: lost-history
 restore-frees-the-budget: guess
@@ -761,6 +766,7 @@ stopped-agent-and-services-fail-a-liveness-probe: half-done
 stopped-agent-cuts-off-a-stopping-container: several
 stopped-agent-fails-a-pods-liveness-probe: half-done
 stopped-agent-fails-a-probe-that-may-fail-only-once: side-effect
+stopped-agent-leaves-a-directory-read-only: half-done
 stopped-host-tells-nobody: race
 stopped-server-hangs-clients: missed-case
 stopping-agent-takes-moves: race

@@ -256,6 +256,23 @@ bugs:
       After a live move under CRIU, an area that was copied ahead never merges with a later mapping over or beside it, as in the child of a `fork`. An `mremap` across both fails. Standbys are not affected.
     tests:
       - {package: tests/memory, name: TestAnAreaThatWasCopiedAheadTakesInANewMapping}
+  - name: change-just-after-the-turn-is-unseen
+    kind: wrong answer
+    text: >-
+      A standby misses a change that an operator makes directly to a container's cgroups, routes or network settings from 100 ms before its freeze. Repeat it on the target.
+    tests:
+      - {package: internal/move/criu, name: TestAFreezeSeesLimitsThatChangedJustAfterItsTurn}
+  - name: aborted-cold-move-undoes-a-task-delete
+    kind: wrong answer
+    text: >-
+      `ctr task delete` can succeed during a cold move that then aborts, and starts the container again.
+    tests:
+      - {package: tests/containers, name: TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted}
+  - name: pod-move-opens-a-claim-whose-root-is-private
+    kind: wrong answer
+    text: >-
+      If a pod with an `fsGroup` narrows the mode of its shared claim's root, or changes its group, while its twin waits to start, the move widens the modes of the files there. So does the move of such a pod that started before 0.8. Keep private files in a subdirectory.
+    scripts: [pod-move-opens-a-claim-whose-root-has-just-changed]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -384,7 +401,7 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     text: >-
-      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s, and far longer if its sockets overflow. A drain crawls if the store or routers share overloaded cores. Nothing is lost, and the agent catches up once its load is well below its capacity. Give the store and routers cores of their own.
+      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s, and far longer if its sockets overflow. A drain crawls if the store or routers share overloaded cores, and its own work can overload a source that was nearly full. Nothing is lost, and the agent catches up once its load is well below its capacity. Give the store and routers cores of their own.
     scripts: [short-of-cpu-stalls, paused-rack-under-a-drain]
   - name: tcp-waits-for-a-timer
     kind: other promise
@@ -637,3 +654,9 @@ bugs:
     text: >-
       After an interrupted `podman stop`, a container that serves on cannot move cold.
     scripts: [interrupted-podman-stop-bars-a-cold-move]
+  - name: other-runtime-keeps-a-read-only-directory
+    kind: other promise
+    text: >-
+      A host's directory that has moved with a Podman container is read-only on the source until that container has been removed. A bind mount that another program than `perch-runc` makes of it meanwhile stays read-only. Mount it again.
+    tests:
+      - {package: tests/containers, name: TestAnothersBindMountIsWritableOnceAMoveHasEnded}
