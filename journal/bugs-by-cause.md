@@ -284,6 +284,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A move brought back `/etc/mtab`](bugs/move-brings-back-a-file-that-podman-made.md)
 - [A move changed a program's host name](bugs/move-changes-a-programs-host-name.md)
 - [`SO_PEERCRED` named root after a move](bugs/move-changes-a-unix-peer.md)
+- [A move changes a few small settings](bugs/move-changes-small-settings.md)
 - [A move changes the time of a Unix listener's file](bugs/move-changes-the-time-of-a-listeners-file.md)
 - [A live move closed a Lucene index](bugs/move-closes-a-lucene-index.md)
 - [A move cut bytes out of a spliced pipe](bugs/move-cuts-bytes-out-of-a-spliced-pipe.md)
@@ -451,6 +452,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A client that lost packets both ways aborted its server's moves](bugs/lossy-client-aborts-its-servers-moves.md)
 - [`lsof` makes a busy Node unmovable](bugs/lsof-makes-a-busy-node-unmovable.md)
 - [Every movable program had the same process id](bugs/movable-programs-shared-one-pid.md)
+- [A move brought back a limit on a disk that had been lifted](bugs/move-brings-a-lifted-limit-on-a-disk-back.md)
 - [A move reset half-closed new connections](bugs/move-resets-half-closed-new-connections.md)
 - [A moved container with a shared volume could not start again](bugs/moved-container-with-a-shared-volume-never-restarts.md)
 - [A moved pod kept its old memory limit](bugs/moved-pod-keeps-its-old-memory-limit.md)
@@ -922,6 +924,7 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [The claims of arriving files stopped too many containers, and too few](bugs/claims-of-arriving-volumes.md)
 - [The checks of owners and links refused harmless moves](bugs/claims-refused-harmless-moves.md)
 - [Small gaps in live moves, and their causes](bugs/criu-gaps.md)
+- [A dry run passed tasks whose moves abort in the freeze](bugs/dry-run-passes-what-freezes-in-vain.md)
 - [An evicted controller kept its lease](bugs/evicted-controller-kept-its-lease.md)
 - [Commands of `perch exec` outlived their task](bugs/exec-outlived-its-task.md)
 - [A state once arrived garbled](bugs/garbled-state.md)
@@ -933,6 +936,7 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [Records of the network's that were looked at again](bugs/network-records-looked-at-again.md)
 - [Ordinary tasks got no standby](bugs/ordinary-tasks-get-no-standby.md)
 - [A pod's infra container, a refused sidecar and the stand-in got in a Podman task's way](bugs/podmans-own-containers-get-in-the-way.md)
+- [Four rare tasks that a move disturbs or aborts](bugs/rare-sockets-and-timers-under-criu.md)
 - [A renamed sticky directory lost its time, and a replaced one aborted a move](bugs/renamed-sticky-directory-loses-its-time.md)
 - [After a revocation, two kinds of machine stopped working](bugs/revocation-stopped-other-machines.md)
 - [A slow clock kept the store down, and three smaller lockouts](bugs/slow-clock-and-small-lockouts.md)
@@ -940,10 +944,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [A dry run passed tasks whose moves abort in the freeze](bugs/dry-run-passes-what-freezes-in-vain.md)
-- [A move changes a few small settings](bugs/move-changes-small-settings.md)

@@ -211,6 +211,7 @@ dry-run-gives-one-path-to-two-tasks: missed-case
 dry-run-misses-a-database-that-0-5-has-split: releases
 dry-run-misses-deadlines-and-checkpoints: missed-case
 dry-run-overfills-a-second-disk: missed-case
+dry-run-passes-what-freezes-in-vain: several
 dry-run-uses-up-its-request-id: missed-case
 dump-marks-a-queue-as-sent: platform
 earlier-rehearsals-host-takes-a-live-task: lost-history
@@ -380,9 +381,11 @@ missed-machine-never-registers: lost-history
 mixed-kinds-stall-the-store: limit
 movable-programs-shared-one-pid: platform
 move-abandons-a-robust-mutex: side-effect
+move-brings-a-lifted-limit-on-a-disk-back: platform
 move-brings-back-a-file-that-podman-made: not-carried
 move-changes-a-programs-host-name: not-carried
 move-changes-a-unix-peer: not-carried
+move-changes-small-settings: not-carried
 move-changes-the-time-of-a-listeners-file: not-carried
 move-closes-a-lucene-index: not-carried
 move-commits-a-volume-that-the-target-changed: guess
@@ -574,6 +577,7 @@ quick-restores: lost-history
 quiet-watch-falls-out-of-range: missed-case
 racks-new-deadline-skips-a-host-that-another-drain-has: missed-case
 raised-threshold-fails-a-second-apply-of-a-pod: missed-case
+rare-sockets-and-timers-under-criu: several
 reachable-host-is-called-unreachable: guess
 reader-exhausts-the-leader: limit
 receive-overflow-uncounted: missed-case

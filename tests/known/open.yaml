@@ -273,6 +273,16 @@ bugs:
     text: >-
       If a pod with an `fsGroup` narrows the mode of its shared claim's root, or changes its group, while its twin waits to start, the move widens the modes of the files there. So does the move of such a pod that started before 0.8. Keep private files in a subdirectory.
     scripts: [pod-move-opens-a-claim-whose-root-has-just-changed]
+  - name: move-times-out-a-write-to-a-slow-reader
+    kind: wrong answer
+    text: >-
+      After a move by CRIU, a write to a full Unix stream under `SO_SNDTIMEO` can time out though a slow reader is reading. Repeat the call.
+    scripts: [move-times-out-a-write-to-a-slow-reader]
+  - name: criu-lets-writes-to-a-closed-loopback-peer-succeed
+    kind: wrong answer
+    text: >-
+      For some seconds after a move by CRIU, writes to a connection over loopback whose other end is closed succeed, where they should fail with `EPIPE`.
+    scripts: [criu-lets-writes-to-a-closed-loopback-peer-succeed]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -660,3 +670,13 @@ bugs:
       A host's directory that has moved with a Podman container is read-only on the source until that container has been removed. A bind mount that another program than `perch-runc` makes of it meanwhile stays read-only. Mount it again.
     tests:
       - {package: tests/containers, name: TestAnothersBindMountIsWritableOnceAMoveHasEnded}
+  - name: locked-filter-keeps-a-shared-udp-port-from-moving
+    kind: other promise
+    text: >-
+      A task whose UDP sockets share a port by `SO_REUSEPORT`, and have `SO_LOCK_FILTER`, aborts its live move in the freeze, unharmed. Move it cold.
+    scripts: [locked-filter-keeps-a-shared-udp-port-from-moving]
+  - name: go-program-under-its-profiler-never-moves
+    kind: other promise
+    text: >-
+      CRIU cannot move a container in which Go's CPU profiler is on, though a dry run passes it. A standby can. Stop the profiler for the move.
+    scripts: [go-program-under-its-profiler-never-moves]

@@ -169,6 +169,7 @@ func (b bundle) updateLimits(pid int, id string) error {
 	if err := groups.copyTo(resources); err != nil {
 		return err
 	}
+	b.Config.Linux.Resources = nil // or a limit that has been lifted would stay
 	return convert(resources, &b.Config.Linux.Resources)
 }
 
