@@ -191,6 +191,7 @@ bugs:
     kind: wrong answer
     text: >-
       If one of several gateways stalls and wakes, a server that has sent SYN cookies can still read a first request twice: if the task moved or its agent restarted since the connection opened, or if the gateway stalled while it was sending that segment. Give the server a backlog that fits its bursts.
+    scripts: [woken-gateway-repeats-a-request-after-a-restart]
     tests:
       - {package: internal/agent, name: TestAGatewayThatHasStalledSendsNoAcknowledgedSegment}
   - name: criu-binds-the-ports-of-a-few-connections
@@ -411,8 +412,8 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     text: >-
-      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s, and far longer if its sockets overflow. A drain crawls if the store or routers share overloaded cores, and its own work can overload a source that was nearly full. Nothing is lost, and the agent catches up once its load is well below its capacity. Give the store and routers cores of their own.
-    scripts: [short-of-cpu-stalls, paused-rack-under-a-drain]
+      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s. With a fifth of its usual CPU it answers almost nothing, and TCP can go on waiting for half a minute after the load has fallen. A drain crawls if the store or routers share overloaded cores, and its own work can overload a source that was nearly full. Nothing is lost. Give the store and routers cores of their own.
+    scripts: [short-of-cpu-stalls, paused-rack-under-a-drain, tcp-stays-collapsed-after-the-load-falls]
   - name: tcp-waits-for-a-timer
     kind: other promise
     text: >-
@@ -427,6 +428,7 @@ bugs:
     kind: other promise
     text: >-
       Just after an outage, congestion, a spent retry budget or a clock that is seconds behind can cost a stream another second, and so pass the 2 s. Nothing is lost. Keep timeouts above 3 s.
+    scripts: [distant-streams-outwait-a-cut]
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
@@ -604,7 +606,7 @@ bugs:
   - name: hot-server-resumes-late
     kind: other promise
     text: >-
-      When a server with thousands of connections moves while its agent is nearly full, some requests wait 2 to 6 s beyond the commit. None is lost.
+      When a server with thousands of connections moves while its agent is over half full, some requests wait up to about 3 s beyond the commit, and longer if those connections lead to few peers. None is lost.
     scripts: [hot-server-resumes-late]
   - name: fork-of-lazily-freed-memory-keeps-a-task-from-moving
     kind: other promise
@@ -680,3 +682,8 @@ bugs:
     text: >-
       CRIU cannot move a container in which Go's CPU profiler is on, though a dry run passes it. A standby can. Stop the profiler for the move.
     scripts: [go-program-under-its-profiler-never-moves]
+  - name: gateways-death-after-its-pause-waits-3-s
+    kind: other promise
+    text: >-
+      If an outside host's TCP handshake was held up at a gateway, or took over 0.9 s, and a gateway's death then loses that host's first message, it waits for 3 s or more. No byte is lost.
+    scripts: [gateways-death-after-its-pause-waits-3-s]
