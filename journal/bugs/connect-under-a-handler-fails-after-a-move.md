@@ -10,10 +10,8 @@
 |---|---|
 | Restore the socket as `SS_CONNECTING` | No call does. In repair mode `__inet_stream_connect` finds the connection established, and goes on to the other state. |
 | Write the result into the frame | A stale frame cannot be told from a live one, and the handler may have read its context. |
-| **Let the handler return first** | Chosen. |
+| Let the handler return first | Built in 03864b20, and undone. |
 
-**Fix.** The [search for handlers' frames](clock-read-under-a-handler.md) also finds one that is set back to a `connect`. The thread then runs on and is stopped again, and the move is refused if the handler lasts. Handlers that wait are rare.
+**Open.** In that commit the [search for handlers' frames](clock-read-under-a-handler.md) also found one that was set back to a `connect`. The thread then ran on and was stopped again, and the move was refused if the handler lasted. But [a stale frame then kept a task from ever moving](interrupted-connect-keeps-a-task-from-moving.md), which is likelier than a handler that runs at the freeze.
 
-**Cost.** Two comparisons for each frame that is found.
-
-**Test.** `TestAHandlerOverAConnectIsRefusedUnharmed`, which failed before, and the script. The search has its old bounds: it misses a handler with over 128 KiB on its stack.
+**Test.** The script, which is expected to fail.

@@ -4,9 +4,21 @@
 
 **How it showed.** `epoll_wait`, `sigtimedwait`, `semtimedop`, `io_getevents` and a socket's calls under `SO_RCVTIMEO` or `SO_SNDTIMEO` failed with `EINTR` at each stop of a move, even of one that aborted. `select`, `pselect` and `ppoll` ended late by the length of the freeze.
 
-**Cause.** The deadline is in a timer on the thread's kernel stack, and is gone once the thread has stopped. Linux fails the first group, and repeats the second for the time that was left at the stop. [Three cures had failed](move-still-disturbs-a-program.md#waits-with-a-timeout-fixed).
+**Cause.** The deadline is in a timer on the thread's kernel stack, and is gone once the thread has stopped. Linux fails the first group, and repeats the second for the time that was left at the stop. [Three cures had failed](move-still-disturbs-a-program.md#waits-with-a-timeout-open).
 
-## The fix
+## Open: a fix was built, and undone
+
+Commit 9b687222 fixed it, and ef8b2976 mended that. No release had either. An independent test then found three bugs in the fix, each worse than an `EINTR`:
+
+| Bug | What a second attempt needs |
+|---|---|
+| [A task died after the cluster went back to 0.7](going-back-kills-a-task-in-a-timed-wait.md) | Every release to which a cluster can go back must already carry the code. So one release must carry it, and only the next may use it. |
+| [A reader took the next connection's data](moved-reader-takes-the-next-connections-data.md) | No call may be made long after the stop with a descriptor's number from before it. |
+| [A wait began again beside a parked thread](parked-first-thread-begins-anothers-wait-again.md) | A missing note must leave the `EINTR`. |
+
+The last two have small mends, but the first has none within one release, so all of it was taken out. The scripts `move-ends-a-timed-wait` and `select-ends-late` fail again. The rest of this page describes the code of those commits.
+
+## The design
 
 1. While a move lasts, a BPF program runs at the tracepoints `hrtimer_cancel` and `timer_cancel`. If a thread that is being stopped cancels the timer that it slept on, the program notes that timer's end by the thread's own clock (`trace/wakeups_amd64.go`).
 2. The tracer writes that end in a frame below the red zone, and points the thread at the **waiter**: 140 bytes of code beside the [finisher](stop-cuts-a-transfer-short.md), whose gate unwinders already know (`trace/waiter_amd64.go`).
@@ -50,11 +62,11 @@ In whole moves by a standby, a container with eight threads in `epoll_wait` unde
 
 The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.8 MiB of the kernel's memory.
 
-## What differs still
+## What still differed
 
 - A handler that runs between the waiter's reading of the clock and its call does not end the wait. Linux has the same gap, of a few instructions, at any call that it restarts.
 - `connect` under `SO_SNDTIMEO`, a send with `MSG_FASTOPEN`, and `io_uring_enter` still get `EINTR`. So does every wait on a kernel without those tracepoints, where the move warns of it, or whose vDSO has under 672 bytes to spare.
-  These are `move-ends-a-few-rare-waits`, which `TestAStopEndsNoRareWait` shows. A Unix socket cannot be polled for its `connect`, and TCP's gives `EALREADY` or `EISCONN` when it is made again.
+  A Unix socket cannot be polled for its `connect`, and TCP's gives `EALREADY` or `EISCONN` when it is made again.
 - A socket's timeout begins again if `ppoll` finds it ready and another thread takes the data first.
 
-**Tests.** `TestAStopEndsNoTimedWait`, `TestATimedWaitCountsTheStop` and `TestAStopRevivesNoWait` play thirteen calls under both kinds of stop. `TestTimersAndWaitsAreCarried` and `TestASignalInTheFreezeEndsATimedWait` move them by CRIU, and `TestAMoveEndsNoTimedWait` by a standby. Both scripts hold.
+**Tests.** Those commits have tests of thirteen calls under both kinds of stop, and of moves by each engine. They went with the code. None went back a release, closed a descriptor under a sleeper, or parked a thread.

@@ -10,11 +10,9 @@ The stops that wait for SQLite to be idle were missed at first, as an independen
 
 Setting that result before the dump would be simpler, but CRIU turns it into a plain repeat. A signal that came in the freeze would then not end the wait, and nginx relies on that.
 
-## Waits with a timeout: fixed
+## Waits with a timeout: open
 
-[The fix](move-ends-a-timed-wait.md) came in 0.8, and this is how things stood before it.
-
-The deadline is on the kernel's stack, and gone once the thread stops. A repeat with the whole timeout would make an event loop's timers late, where `EINTR` does not.
+`move-ends-a-timed-wait`. The deadline is on the kernel's stack, and gone once the thread stops. A repeat with the whole timeout would make an event loop's timers late, where `EINTR` does not.
 A shorter one must be in a register that the call is to leave unchanged, so the thread would need code of ours to return through, which no unwinder knows.
 
 Both were then tried, by a tracer that stopped a thread 0.6 s into a wait of 1 s, under glibc 2.36:

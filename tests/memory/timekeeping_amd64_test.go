@@ -1,10 +1,6 @@
 package memory
 
-import (
-	"strings"
-	"syscall"
-	"testing"
-)
+import "testing"
 
 func newTimekeeper(t *testing.T, habit string) *rig {
 	r := startRig(t, "timekeeper", habit)
@@ -13,7 +9,7 @@ func newTimekeeper(t *testing.T, habit string) *rig {
 }
 
 func TestTimersAndWaitsAreCarried(t *testing.T) {
-	for _, habit := range []string{"timed_waits", "distant_timers", "taken_overruns", "unix_writer"} {
+	for _, habit := range []string{"distant_timers", "taken_overruns", "unix_writer"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newTimekeeper(t, habit)
 			for _, aborts := range []bool{false, true, false} {
@@ -24,20 +20,4 @@ func TestTimersAndWaitsAreCarried(t *testing.T) {
 			r.expectKept()
 		})
 	}
-}
-
-func TestASignalInTheFreezeEndsATimedWait(t *testing.T) {
-	r := newTimekeeper(t, "signalled_wait")
-	if err := r.try(new(move), func(_, target *instance) { target.signal(target.processes()[0], syscall.SIGALRM) }); err != nil {
-		t.Fatal(err)
-	}
-	r.expectKept()
-}
-
-func TestAHandlerOverAConnectIsRefusedUnharmed(t *testing.T) {
-	r := newTimekeeper(t, "handler_over_connect")
-	if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), "handler") {
-		t.Error("the move gave", err)
-	}
-	r.expectKept()
 }

@@ -79,27 +79,21 @@ var finisherCode = [...]byte{
 }
 
 // These are labels in that code.
-const afterWait, afterTransfer, finisherEnd = 0x28, 0x5d, 0x76
+const afterWait, afterTransfer = 0x28, 0x5d
 
 // gateCode makes all of the finisher's calls. It lies apart, since there is no more room where unwinders look.
 var gateCode = [...]byte{0x0f, 0x05, 0xff, 0x64, 0x24, 0x70} // syscall; jmp back
 
 // FinishTransfers has some threads that job control has stopped finish the transfers that the stop has cut short, once they are
-// continued, and carry on their timed waits. It reports whether any is in our code, and leaves them on their way back to that stop.
+// continued. It reports whether any is in the finisher, and leaves them on their way back to that stop.
 func FinishTransfers(tids []int) (isNeeded bool, _ error) {
-	if len(tids) == 0 {
-		return false, nil
-	}
-	waits := newWaitKeeper(tids[0])
-	defer waits.close()
-	waits.hasSentSIGSTOP = true
 	var next []uint64
 	err := eachStopped(tids, func(d *detour) error {
-		err := errors.Join(d.thread.finishTransfer(&d.regs), waits.keep(d.thread, &d.regs))
+		err := d.thread.finishTransfer(&d.regs)
 		next = append(next, d.regs.Rip)
 		return err
 	})
-	if err != nil {
+	if err != nil || len(tids) == 0 {
 		return false, err
 	}
 	return NeedsFinisher(tids[0], next)
@@ -132,7 +126,7 @@ func (t Thread) finishTransfer(regs *unix.PtraceRegs) error {
 		regs.Orig_rax = ^uint64(0) // It is in no call now, so the next stop takes Rax for no count.
 		return t.SetRegisters(regs)
 	}
-	if cut.Number != regs.Orig_rax && !t.mayCall(regs.Rip, cut.Call) { // Its filters have allowed only the program's own form.
+	if cut.Number != regs.Orig_rax && !t.mayCall(cut.Call, regs.Rip) { // Its filters have allowed only the program's own form.
 		return nil
 	}
 	vdso, err := m.addFinisher()
@@ -164,7 +158,7 @@ func (t Thread) enterFinisher(regs *unix.PtraceRegs, cut *transfer, ready readin
 	}
 	first := NewCall(unix.SYS_PPOLL, at+uint64(unsafe.Offsetof(f.poll)), 1, f.timeoutAt, 0, 0, at+uint64(unsafe.Offsetof(f.pieces)))
 	next := f.gate + CallSize
-	if ready.events != 0 && t.mayCall(next, first) {
+	if ready.events != 0 && t.mayCall(first, next) {
 		f.poll = unix.PollFd{Fd: int32(cut.Args[0]), Events: int16(ready.events)}
 	} else {
 		first.Number, f.back = f.number, vdso.start+vdso.finisher+afterTransfer
@@ -192,9 +186,6 @@ func (t Thread) leaveFinisher(regs *unix.PtraceRegs, m *memory) error {
 	var f finisherFrame
 	if err := m.read(regs.Rsp, bytesOf(&f)); err != nil {
 		return err
-	}
-	if f.back == v.start+v.waiter {
-		return nil
 	}
 	total := f.total + uint64(max(int64(regs.Rax), 0))
 	*regs = withCall(*regs, NewCall(f.number, f.rdi, f.rsi, f.rdx, f.r10, f.r8, f.r9))

@@ -42,16 +42,16 @@ var stops = map[string]func(pid int) error{
 		must(0, unix.Kill(pid, unix.SIGSTOP))
 		for errors.Is(unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED, nil), unix.EINTR) {
 		}
-		return errors.Join(LeaveVDSO(threadsOf(pid), true), unix.Kill(pid, unix.SIGCONT))
+		return errors.Join(LeaveVDSO(threadsOf(pid)), unix.Kill(pid, unix.SIGCONT))
 	},
 }
 
-func compile(t *testing.T, name string) string {
+func compileTransfers(t *testing.T) string {
 	if os.Geteuid() != 0 {
 		t.Skip("tracing needs root")
 	}
-	program := filepath.Join(t.TempDir(), name)
-	if out, err := exec.Command("gcc", "-O1", "-w", "-fexceptions", "-pthread", "-o", program, "testdata/"+name+".c").CombinedOutput(); err != nil {
+	program := filepath.Join(t.TempDir(), "transfers")
+	if out, err := exec.Command("gcc", "-O1", "-w", "-fexceptions", "-pthread", "-o", program, "testdata/transfers.c").CombinedOutput(); err != nil {
 		t.Fatalf("gcc: %v\n%s", err, out)
 	}
 	return program
@@ -82,7 +82,7 @@ func playStops(t *testing.T, program, name string, times int, stop func(pid int)
 }
 
 func TestAStopCutsNoTransferShort(t *testing.T) {
-	program := compile(t, "transfers")
+	program := compileTransfers(t)
 	for name, times := range map[string]int{"blocked": 3, "busy": 100, "handled": 2, "cancelled": 2, "reset": 2, "peeking": 2} {
 		for how, stop := range stops {
 			t.Run(name+"/"+how, func(t *testing.T) {
@@ -95,7 +95,7 @@ func TestAStopCutsNoTransferShort(t *testing.T) {
 }
 
 func TestAStopThatGivesUpCutsNoTransferShort(t *testing.T) {
-	program := compile(t, "transfers")
+	program := compileTransfers(t)
 	defer func(patience, grace time.Duration) { stopPatience, runnableGrace = patience, grace }(stopPatience, runnableGrace)
 	stopPatience, runnableGrace = 0, 0
 	err := playStops(t, program, "busy", 300, func(pid int) error {
@@ -109,11 +109,11 @@ func TestAStopThatGivesUpCutsNoTransferShort(t *testing.T) {
 }
 
 func TestAStopCutsNoRareTransferShort(t *testing.T) {
-	known.Fails(t, "move-can-still-cut-a-transfer-short", playStops(t, compile(t, "transfers"), "rare", 1, stops["freeze"]))
+	known.Fails(t, "move-can-still-cut-a-transfer-short", playStops(t, compileTransfers(t), "rare", 1, stops["freeze"]))
 }
 
 func TestATransferSurvivesATracerThatEndsAtOnce(t *testing.T) {
-	symptom := playStops(t, compile(t, "transfers"), "blocked", 1, func(pid int) error {
+	symptom := playStops(t, compileTransfers(t), "blocked", 1, func(pid int) error {
 		return spare.Thread(func() error {
 			for _, tid := range threadsOf(pid) {
 				must(must(Seize(tid)).Wait())

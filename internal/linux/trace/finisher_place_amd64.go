@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
@@ -18,8 +17,6 @@ const (
 	// finisherFromEnd is the distance from the code to the vDSO's end. Its description for unwinders follows it, and then the
 	// room for spinCode and for detours.
 	finisherFromEnd = 512
-	// waiterRoom is the distance from the waiter's code to the finisher's.
-	waiterRoom = 160
 	// gateAt is the offset of the first segment's physical address, which nothing reads. Unwinders know only of code within
 	// that segment, and it has no other spare bytes that every kernel shares.
 	gateAt = 88
@@ -33,11 +30,8 @@ type vdsoHeader struct {
 	segments [8]elf.Prog64
 }
 
-// A vdsoLayout has offsets from start. index is that of the table for unwinders, or zero. waiter is zero if only the finisher fits.
-type vdsoLayout struct{ start, index, finisher, waiter uint64 }
-
-// anyPage has the offsets within their pages, which spares most threads a look at their vDSO.
-var anyPage = vdsoLayout{finisher: pageSize - finisherFromEnd, waiter: pageSize - finisherFromEnd - waiterRoom}
+// A vdsoLayout has offsets from start. index is that of the table for unwinders, or zero.
+type vdsoLayout struct{ start, index, finisher uint64 }
 
 func (m *memory) findLayout() (vdsoLayout, error) {
 	start, err := firstVDSO(m.tid)
@@ -64,13 +58,9 @@ func (h *vdsoHeader) layout(start uint64) (vdsoLayout, error) {
 	}
 	size := h.Shoff + uint64(h.Shnum)*uint64(h.Shentsize) // The headers of its sections come last.
 	v.finisher = (size+pageSize-1)&^(pageSize-1) - finisherFromEnd
-	v.waiter = v.finisher - waiterRoom
 	for _, s := range h.segments[:h.Phnum] {
 		if s.Off+s.Filesz > v.finisher {
 			return v, errNoRoom
-		}
-		if s.Off+s.Filesz > v.waiter {
-			v.waiter = 0
 		}
 		if elf.ProgType(s.Type) == elf.PT_GNU_EH_FRAME {
 			v.index = s.Off
@@ -94,7 +84,7 @@ func firstVDSO(pid int) (uint64, error) {
 	return 0, errNoRoom
 }
 
-// AddFinisher gives a stopped process the finisher's code and the waiter's. It does no harm if they are there, or if the caller is killed.
+// AddFinisher gives a stopped process the finisher's code. It does no harm if that is there, or if the caller is killed.
 func AddFinisher(pid int) error {
 	m := memory{tid: pid}
 	defer m.close()
@@ -107,23 +97,16 @@ func (m *memory) addFinisher() (vdsoLayout, error) {
 	if err != nil {
 		return v, err
 	}
-	return v, m.patch(v)
-}
-
-func (m *memory) patch(v vdsoLayout) error {
-	image := make([]byte, v.finisher+finisherFromEnd)
+	image := make([]byte, v.finisher)
 	if err := m.read(v.start, image); err != nil {
-		return err
+		return v, err
 	}
 	for _, p := range v.patches(image) {
-		if bytes.HasPrefix(image[p.at:], p.contents) {
-			continue
-		}
 		if err := m.write(v.start+p.at, p.contents); err != nil {
-			return err
+			return v, err
 		}
 	}
-	return nil
+	return v, nil
 }
 
 // A patch is a change at an offset in a vDSO.
@@ -139,9 +122,6 @@ func (v vdsoLayout) patches(image []byte) []patch {
 	all := []patch{{v.finisher, finisherCode[:]}, {descriptionAt, description}, {gateAt, gateCode[:]}}
 	if p, isNeeded := indexGate(image, v.index, entryAt); isNeeded {
 		all = append(all, p)
-	}
-	if v.waiter != 0 {
-		all = append(all, patch{v.waiter, waiterCode[:]})
 	}
 	return all
 }
@@ -175,13 +155,14 @@ func HasFinisher(pid int) (bool, error) {
 	return found == gateCode, err
 }
 
-// holds reports whether an offset is that of one of the finisher's instructions, or the waiter's.
+// holds reports whether an offset is that of one of the finisher's instructions.
 func (v vdsoLayout) holds(at uint64) bool {
-	return at-gateAt < uint64(len(gateCode)) || at-v.finisher < uint64(len(finisherCode)) || v.waiter != 0 && at-v.waiter < uint64(len(waiterCode))
+	return at-gateAt < uint64(len(gateCode)) || at-v.finisher < uint64(len(finisherCode))
 }
 
-// NeedsFinisher reports whether any of some addresses is in the finisher's place, or the waiter's, in a process.
+// NeedsFinisher reports whether any of some addresses is in the finisher's place in a process.
 func NeedsFinisher(pid int, addresses []uint64) (bool, error) {
+	anyPage := vdsoLayout{finisher: pageSize - finisherFromEnd} // This spares most processes the rest.
 	if !slices.ContainsFunc(addresses, func(at uint64) bool { return anyPage.holds(at % pageSize) }) {
 		return false, nil
 	}

@@ -36,7 +36,6 @@ func (g *group) seize(tids []int, options uintptr) (failures map[int]error) {
 		}
 	})
 	failures = map[int]error{}
-	ForgetWakeups(tids)
 	for _, tid := range tids {
 		t, err := seize(tid, options)
 		if t != 0 {

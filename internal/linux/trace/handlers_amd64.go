@@ -11,8 +11,6 @@ import (
 
 // A thread whose signal handler has interrupted the vDSO will return into it, and so is no more fit to move than one that is
 // there now. The kernel keeps no record of a handler that runs, so this file looks for the frame that it has left on the stack.
-//
-// So it is with a handler that will return to repeat a connect. No call gives a restored socket the state in which that succeeds.
 
 // A signalFrame is the start of the context that a handler is given. The stack holds that until the call of rt_sigreturn.
 type signalFrame struct {
@@ -20,8 +18,7 @@ type signalFrame struct {
 	altStart           uint64
 	_                  uint64
 	altSize            uint64
-	_                  [13]uint64
-	rax, rcx           uint64
+	_                  [15]uint64
 	stack, instruction uint64
 	_                  [6]uint64
 	vectors            uint64
@@ -37,17 +34,6 @@ const (
 )
 
 func (f *signalFrame) isOnAlternateStack(address uint64) bool { return address-f.altStart < f.altSize }
-
-// repeatsConnect reports whether the kernel has set the thread back to that call, which has left the address after it in rcx.
-func (f *signalFrame) repeatsConnect() bool {
-	return f.rax == unix.SYS_CONNECT && f.rcx == f.instruction+CallSize
-}
-
-// mayReadClockAt is false of the gate while waits are watched. Any wait may then be there, and every target gives the copy that code.
-func (c Code) mayReadClockAt(address uint64) bool {
-	isInGate := address-(c.Start+gateAt) < uint64(len(gateCode))
-	return address >= c.Start && address < c.End && (!isInGate || watchedNotes() == nil)
-}
 
 // A stackReader reads those of one process's stopped threads. It uses /proc, since process_vm_readv would mark the process
 // for good as one that has had pages pinned, which makes every later copy of its memory more wary.
@@ -73,7 +59,7 @@ func (r *stackReader) read(t Thread, from, size uint64) (_ []byte, err error) {
 
 func (r *stackReader) close() { _ = r.memory.Close() } // It may never have been opened.
 
-// checkHandlers returns ErrInHandler if a thread's stacks hold a frame that returns into some code, or to a connect. A frame that was left
+// checkHandlers returns ErrInHandler if a thread's stacks hold a frame that returns into some code. A frame that was left
 // long ago, in a buffer that the thread has not filled, cannot be told from one in use.
 func (t Thread) checkHandlers(regs *unix.PtraceRegs, c Code, stacks *stackReader) error {
 	pointer := regs.Rsp
@@ -89,7 +75,7 @@ func (t Thread) checkHandlers(regs *unix.PtraceRegs, c Code, stacks *stackReader
 			if frame.isOnAlternateStack(frame.vectors) && !frame.isOnAlternateStack(pointer) {
 				continue // It is on another stack that lies nearby, as those of Go's threads do.
 			}
-			if c.mayReadClockAt(frame.instruction) || frame.repeatsConnect() {
+			if frame.instruction >= c.Start && frame.instruction < c.End {
 				return ErrInHandler
 			}
 			if frame.isOnAlternateStack(frame.vectors) && !frame.isOnAlternateStack(frame.stack) {

@@ -74,8 +74,7 @@ const firstAlone = 5 * time.Millisecond
 // stop stops all of a process's threads, and counts them. Any others are ending. The group may already have some that are parked.
 // The first goes first, since an exec of its own could bring others unseen.
 func (g *group) stop(pid int, outside Code, likely []int) (stopped int, failure error) {
-	s := &stopping{deadline: time.Now().Add(stopPatience), outside: outside, waits: newWaitKeeper(pid)}
-	defer s.waits.close()
+	s := &stopping{deadline: time.Now().Add(stopPatience), outside: outside}
 	defer s.stacks.close()
 	defer func() {
 		if len(s.slow) > 0 {
@@ -132,7 +131,6 @@ type stopping struct {
 	deadline time.Time
 	outside  Code
 	stacks   stackReader
-	waits    *waitKeeper
 	// slow have not stopped in time, so the stop fails.
 	slow []Thread
 	// inHandler fails it too, but the other threads must stop all the same, or they could not be let go.
@@ -140,7 +138,7 @@ type stopping struct {
 }
 
 func (s *stopping) settle(t Thread, sleepers *sleeperSearch) error {
-	err := t.settle(s.deadline, s.outside, &s.stacks, s.waits, sleepers)
+	err := t.settle(s.deadline, s.outside, &s.stacks, sleepers)
 	if errors.Is(err, ErrSlow) && !isEnding(int(t)) {
 		s.slow = append(s.slow, t)
 	}
@@ -213,7 +211,7 @@ func isEnding(tid int) bool {
 }
 
 // settle waits for a stop that holds no signal back, and that is outside some code.
-func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, waits *waitKeeper, sleepers *sleeperSearch) error {
+func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, sleepers *sleeperSearch) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
 		return err
@@ -222,9 +220,6 @@ func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, wa
 		return err
 	}
 	if err := t.finishTransfer(&regs); err != nil {
-		return err
-	}
-	if err := waits.keep(t, &regs); err != nil {
 		return err
 	}
 	if sleepers.take(t, &regs) {

@@ -44,7 +44,6 @@ func (t Thread) Release(regs *unix.PtraceRegs, stop Stop) error {
 }
 
 // IsEndless reports whether it is a wait without a timeout that Linux ends with EINTR after any stop. To repeat one changes nothing.
-// The waiter's reading of the clock counts as one, since [LeaveVDSO] gives it that result.
 func (c Call) IsEndless() bool {
 	switch c.Number {
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
@@ -56,7 +55,7 @@ func (c Call) IsEndless() bool {
 	case unix.SYS_IO_GETEVENTS:
 		return c.Args[4] == 0
 	}
-	return c.Number == unix.SYS_SEMOP || c.Number == unix.SYS_CLOCK_GETTIME
+	return c.Number == unix.SYS_SEMOP
 }
 
 // WaitsEndlessly reports whether its thread was stopped in such a call.

@@ -67,13 +67,7 @@ func (*Caller) InsertAll(uint64, []Call) error { return errors.ErrUnsupported }
 func SaveThreads([]int) ([]Context, error) { return nil, nil }
 
 // LeaveVDSO moves no thread but on x86-64.
-func LeaveVDSO([]int, bool) error { return nil }
-
-// WatchWaits keeps no wait but on x86-64.
-func WatchWaits() (func(), error) { return func() {}, nil }
-
-// ForgetWakeups has none to forget.
-func ForgetWakeups([]int) {}
+func LeaveVDSO([]int) error { return nil }
 
 // RestoreThreads has nothing to restore.
 func RestoreThreads([]Context) ([]int, error) { return nil, nil }

@@ -99,9 +99,7 @@ func (t Thread) releaseIfStopped(repeats func(Call) bool) error {
 	if _, err := t.awaitPlainStop(time.Time{}, &regs); err != nil {
 		return err
 	}
-	waits := newWaitKeeper(int(t))
-	defer waits.close()
-	return errors.Join(t.finishTransfer(&regs), waits.keep(t, &regs), t.repeatIn(&regs, repeats), t.ptrace(unix.PTRACE_DETACH, 0))
+	return errors.Join(t.finishTransfer(&regs), t.repeatIn(&regs, repeats), t.ptrace(unix.PTRACE_DETACH, 0))
 }
 
 // giveUp is for a stop that some threads have been too slow for. It lets the others go first.

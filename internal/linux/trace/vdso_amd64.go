@@ -76,10 +76,7 @@ func (t Thread) burst(deadline time.Time, regs *unix.PtraceRegs) (isAtCall bool,
 
 // LeaveVDSO has some threads of a process that job control has stopped run out of the vDSO. They are then on their way back
 // to that stop. It returns [ErrInHandler] if one will return there. It does the work of [FinishTransfers] too, to save a pass.
-//
-// A thread in the waiter is left with EINTR, as one in an endless wait is, since CRIU would turn a call that is to be restarted
-// into one that no signal has ended. isOwnStop says that the caller has sent the SIGSTOP.
-func LeaveVDSO(tids []int, isOwnStop bool) error {
+func LeaveVDSO(tids []int) error {
 	vdso, err := findVDSO(tids[0])
 	if errors.Is(err, ErrUnfit) { // It has none.
 		return nil
@@ -90,14 +87,8 @@ func LeaveVDSO(tids []int, isOwnStop bool) error {
 	const timeout = 10 * time.Second // A thread may have to wait for its cgroup's next share of a processor.
 	var stacks stackReader
 	defer stacks.close()
-	waits := newWaitKeeper(tids[0])
-	defer waits.close()
-	waits.result, waits.hasSentSIGSTOP = uint64(unix.EINTR), isOwnStop
 	return eachStopped(tids, func(d *detour) error {
 		if err := d.thread.finishTransfer(&d.regs); err != nil {
-			return err
-		}
-		if err := waits.keep(d.thread, &d.regs); err != nil {
 			return err
 		}
 		return d.thread.leave(vdso, &stacks, time.Now().Add(timeout), &d.regs)

@@ -36,4 +36,4 @@ const DataSize = 4 << 10
 var ErrUnfit = errors.New("it is not a 64-bit x86 program with a vDSO")
 
 // ErrInHandler says that a thread must run on before it can move. That usually takes microseconds.
-var ErrInHandler = errors.New("a signal's handler has interrupted a connect or a reading of the clock, which could not go on at another host")
+var ErrInHandler = errors.New("a signal's handler has interrupted a reading of the clock, which would be wrong on another host")

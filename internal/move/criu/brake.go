@@ -257,8 +257,6 @@ func stopProcess(pid int) error { return stopUnless(pid, nil, func() bool { retu
 
 // stopForFreeze is stopProcess, but does not keep the task waiting for a disk.
 func (t Tree) stopForFreeze(pid int) error {
-	tids, _ := threadsOf(pid) // The stop meets any failure.
-	trace.ForgetWakeups(tids)
 	deadline := time.Now().Add(diskTimeout)
 	return stopUnless(pid, t.parking, func() bool {
 		isOver := time.Now().After(deadline)

@@ -160,7 +160,7 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 			stamp.At("source: databases surveyed")
 		}
 		if err == nil {
-			err = b.leaveClockCode(tree)
+			err = leaveClockCode(tree)
 		}
 		if err == nil && tree.oldTarget {
 			err = checkNoFinisher(tree)

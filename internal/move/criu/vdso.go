@@ -9,13 +9,13 @@ import (
 )
 
 // leaveClockCode sees to it that no thread of a stopped tree will finish on one host a reading that it began on another.
-func (b *brake) leaveClockCode(tree Tree) error {
+func leaveClockCode(tree Tree) error {
 	return tree.eachProcess(func(pid int, s status) error {
 		tids, err := awaitStop(pid, stopPatience)
 		if err != nil || len(tids) == 0 {
 			return err
 		}
-		_, err = spread(tids, func(share []int) ([]struct{}, error) { return nil, trace.LeaveVDSO(share, b.holds(pid)) })
+		_, err = spread(tids, func(share []int) ([]struct{}, error) { return nil, trace.LeaveVDSO(share) })
 		if _, unstopped := awaitStop(pid, stopPatience); unstopped != nil {
 			return unstopped
 		}

@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/linux/trace"
-
 	"perch.example/perch/internal/base/spare"
 )
 
@@ -133,8 +131,6 @@ type processKind struct {
 type processMessage struct {
 	State     processState
 	Auxiliary []byte
-	// HasFinisher is set in the freeze, for finisherKind. Release 0.7 leaves it out, and ignores it.
-	HasFinisher bool
 }
 
 // readProcess renews the source's record, and returns its state.
@@ -159,11 +155,6 @@ func (*processKind) send(s *Source) (err error) {
 	}
 	if m.Auxiliary, err = os.ReadFile(procPath(s.pid, "auxv")); err != nil {
 		return err
-	}
-	if s.frozen {
-		if m.HasFinisher, err = trace.HasFinisher(s.pid); err != nil {
-			return err
-		}
 	}
 	return s.putNow(m)
 }
@@ -192,7 +183,7 @@ func (k *processKind) receive(t *Standby) error {
 	if changed := wanted.OtherMemoryFlags ^ k.fresh.OtherMemoryFlags; changed != 0 {
 		return refuse("it has changed the flags %#x of its memory", changed)
 	}
-	t.process, t.sourceHasFinisher = wanted, m.HasFinisher
+	t.process = wanted
 	if wanted.DumpFilter != had.DumpFilter {
 		if err := os.WriteFile(procPath(t.pid, "coredump_filter"), fmt.Appendf(nil, "%#x", wanted.DumpFilter), 0); err != nil {
 			return err

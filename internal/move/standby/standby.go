@@ -94,9 +94,6 @@ type Standby struct {
 	watchers       []emptyWatcher
 	rings          map[int]*ringCopy
 	filesArrivedAt time.Time
-
-	// sourceHasFinisher is set in the freeze.
-	sourceHasFinisher bool
 	// snapshot is the witness's last.
 	snapshot *kernelstate.Snapshot
 }

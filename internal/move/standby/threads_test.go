@@ -69,33 +69,13 @@ func TestATimedWaitKeepsItsDeadline(t *testing.T) {
 	}
 }
 
-func TestABlockedTransferStaysWhole(t *testing.T) { moveBlockedThreads(t, "blocked-transfers") }
-
-func TestAMoveEndsNoTimedWait(t *testing.T) {
-	t.Cleanup(must(trace.WatchWaits()))
-	moveBlockedThreads(t, "stopped-waits")
-}
-
-func TestAHandlerReturnsToTheWaiterAfterAMove(t *testing.T) {
-	t.Cleanup(must(trace.WatchWaits()))
-	k, c := startContainer(t, 0, compile(t, "contained"), "handler-over-wait")
-	k.expectKept()
-	k.abort = true
-	k.mustMove()
-	k.abort = false
-	k.expectKept()
-	k.moveContainer(c)
-	k.expectKept()
-}
-
-// moveBlockedThreads is for a kind whose threads a stop leaves in the vDSO.
-func moveBlockedThreads(t *testing.T, kind string) {
-	k, c := startContainer(t, 0, compile(t, "contained"), kind)
+func TestABlockedTransferStaysWhole(t *testing.T) {
+	k, c := startContainer(t, 0, compile(t, "contained"), "blocked-transfers")
 	k.expectKept()
 	usual := k.engine
 	for _, prepare := range []func(){
 		func() {},
-		func() { k.beforeFreeze = k.expectKept }, // Only the freeze meets these calls.
+		func() { k.beforeFreeze = k.expectKept }, // Only the freeze meets these transfers.
 		func() {
 			k.abort = true
 			k.mustMove()

@@ -144,8 +144,8 @@ func (v *vdso) move(s *stub, to uint64) {
 	v.Start = to
 }
 
-// finisherKind gives the standby the code with which a thread finishes a transfer or a wait that a stop has cut short. The vDSO
-// is sent without that, since the source may be given it at any stop.
+// finisherKind gives the standby the code with which a thread finishes a transfer that a stop has cut short. The vDSO is sent
+// without that, since the source may be given it at any stop.
 type finisherKind struct{}
 
 func (finisherKind) send(*Source) error { return nil }
@@ -153,9 +153,6 @@ func (finisherKind) send(*Source) error { return nil }
 func (finisherKind) receive(t *Standby) error {
 	if !t.frozen {
 		return nil
-	}
-	if t.sourceHasFinisher { // A signal's handler may return there.
-		return trace.AddFinisher(t.pid)
 	}
 	next := make([]uint64, 0, len(t.threads))
 	for _, th := range t.threads {

@@ -1,9 +1,15 @@
 // As keeper.c, for timers and waits.
 #define _GNU_SOURCE
-#include <arpa/inet.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
 #include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
 
-#include "../../../internal/linux/trace/testdata/waits.h"
+#define HOUR 3600000
 
 static sigset_t only(int signal) {
 	sigset_t set = {0};
@@ -26,28 +32,6 @@ static void await_move(void) {
 static long reading(clockid_t clock) {
 	struct timespec t;
 	return clock_gettime(clock, &t), t.tv_sec * 1000000000 + t.tv_nsec;
-}
-
-static int timed_waits(void) {
-	begin_waits(HOUR);
-	await_move();
-	return !wake_waits();
-}
-
-static void do_nothing(int signal) {}
-
-static long by_epoll_with_alarms(struct wait *w) {
-	sigset_t alarms = only(SIGALRM);
-	return sigprocmask(SIG_UNBLOCK, &alarms, 0), by_epoll_wait(w);
-}
-
-// The test sends SIGALRM to the stopped copy, whose handler must end the wait.
-static int signalled_wait(void) {
-	struct wait w = {"", by_epoll_with_alarms};
-	only(SIGALRM), signal(SIGALRM, do_nothing), begin_wait(&w, HOUR);
-	await_move();
-	for (sigset_t waiting; !sigpending(&waiting) && sigismember(&waiting, SIGALRM);) usleep(1000);
-	return wake_wait(&w) == -EINTR;
 }
 
 // A timer's end lies between two readings of its clock, each with the time that is left.
@@ -98,27 +82,6 @@ static int taken_overruns(void) {
 	return timer_getoverrun(timer) == 2 && end.earliest <= next && next <= end.latest && sigtimedwait(&set, 0, &(struct timespec){0}) < 0;
 }
 
-static int listener;
-
-static void accept_and_wait(int signal) { accept(listener, 0, 0), accept(listener, 0, 0), await_move(); }
-
-static long by_connect(struct wait *w) {
-	struct sockaddr_in6 at = {AF_INET6, htons(7), 0, IN6ADDR_LOOPBACK_INIT};
-	return connect(socket(AF_INET6, SOCK_STREAM, 0), (void *)&at, sizeof at);
-}
-
-// The first connection fills the listener's queue, so the second waits until the handler has accepted that.
-static int handler_over_connect(void) {
-	struct sockaddr_in6 at = {AF_INET6, htons(7), 0, IN6ADDR_LOOPBACK_INIT};
-	struct wait w = {"", by_connect};
-	listener = socket(AF_INET6, SOCK_STREAM, 0);
-	if (bind(listener, (void *)&at, sizeof at) || listen(listener, 0) || by_connect(&w) || poll(&(struct pollfd){listener, POLLIN}, 1, -1) != 1) abort();
-	signal(SIGALRM, accept_and_wait), pthread_create(&w.thread, 0, run_wait, &w);
-	for (long call[7]; !call_of(&w, call) || call[0] != SYS_connect;) usleep(1000);
-	pthread_kill(w.thread, SIGALRM), pthread_join(w.thread, 0);
-	return w.result == 0;
-}
-
 static int unix_writer(void) {
 	sigset_t room = only(SIGIO);
 	static char data[1 << 16];
@@ -134,11 +97,8 @@ static int unix_writer(void) {
 int main(int argc, char **argv) {
 	only(SIGUSR1);
 #define HABIT(f) if (!strcmp(argv[1], #f)) name(f() ? "kept" : "lost")
-	HABIT(timed_waits);
-	HABIT(signalled_wait);
 	HABIT(distant_timers);
 	HABIT(taken_overruns);
-	HABIT(handler_over_connect);
 	HABIT(unix_writer);
 	for (;;) pause();
 }

@@ -32,7 +32,6 @@
 #include <unistd.h>
 
 #include "../../../linux/trace/testdata/transfers.h"
-#include "../../../linux/trace/testdata/waits.h"
 
 #define CHECK(x) do if (!(x)) fail(__LINE__, #x); while (0)
 
@@ -646,34 +645,6 @@ static void blocked_transfers(void) {
 	}
 }
 
-// Each question ends its waits, and begins more.
-static void stopped_waits(void) {
-	for (;;) {
-		begin_waits(HOUR);
-		await_question();
-		const char *ended = wake_waits();
-		if (ended) fail(__LINE__, ended);
-		for (struct wait *w = waits; w->name; w++) close(w->set), close(w->ends[0]), close(w->ends[1]), w->has_begun = w->has_ended = 0;
-	}
-}
-
-static sem_t is_handling, may_return;
-
-static void wait_in_handler(int signal) {
-	for (sem_post(&is_handling); sem_wait(&may_return);) {}
-}
-
-// The second question has a handler interrupt a wait that a stop has met, and the third lets that return.
-static void handler_over_wait(void) {
-	signal(SIGALRM, wait_in_handler);
-	begin_wait(waits, HOUR);
-	await_question(), await_question();
-	await_sleep(waits), pthread_kill(waits->thread, SIGALRM), sem_wait(&is_handling);
-	await_question();
-	sem_post(&may_return), pthread_join(waits->thread, 0);
-	FOR_EACH_QUESTION CHECK(waits->result == -EINTR);
-}
-
 static void *park(void *unused) {
 	for (;;) syscall(SYS_futex, &(int){0}, FUTEX_WAIT_PRIVATE, 0, 0);
 }
@@ -711,8 +682,6 @@ int main(int argc, char **argv) {
 	KIND(replaced_part);
 	KIND(timed_waits);
 	KIND(blocked_transfers);
-	KIND(stopped_waits);
-	KIND(handler_over_wait);
 	KIND(clock_reader);
 	KIND(handler_over_vdso);
 	KIND(handler_among_sleepers);
