@@ -1,14 +1,16 @@
 # A move lost the `SIGIO` that a Unix socket's writer waited for
 
-**Found by** an independent review of the design, as what [the fix for TCP](move-loses-the-sigio-that-a-writer-waits-for.md) had left.
+**Found by** an independent review of the design, as what [the fix for TCP](move-loses-the-sigio-that-a-writer-waits-for.md) had left. It is still open.
 
-**How it showed.** A writer with `O_ASYNC` had met `EAGAIN` on a Unix socket, and after a move never heard of room (`move-loses-a-unix-writers-sigio`).
+**How it showed.** A writer with `O_ASYNC` had met `EAGAIN` on a Unix socket, and after a move never heard of room. `move-loses-a-unix-writers-sigio` is expected to fail.
 
 **Cause.** Linux sends that signal only for a socket that has turned a writer away. On a Unix stream only a failed write sets that flag, and a write that did not fail would add data.
 
-**Fix.** `tcprepair.AwaitRoom` shrinks the send buffer, as it does for TCP, and writes one byte from a null address. That fails with `EAGAIN`, which sets the flag, or else with `EFAULT`, so it can add nothing. In the second case too little is queued to fill the smallest buffer, and the mover sends the owner `SIGIO` itself.
+**A failed attempt.** Commit 4e3e6dc2, "Give a Unix socket's writer the SIGIO that it waits for", shrank the send buffer and wrote one byte from a null address. That fails with `EAGAIN`, which sets the flag, or else with `EFAULT`, so it can add nothing. In the second case the mover sent the owner `SIGIO` itself, unless it had chosen its signal with `F_SETSIG`.
 
-**Cost.** A few calls for each Unix socket with `O_ASYNC` that has unread data. A writer that was not waiting may get one `SIGIO` too many.
-An owner that has chosen its signal with `F_SETSIG` gets none in the second case, since only the kernel can fill in its details. That takes under 4,608 bytes in the restored queue, and a move by CRIU. It stays open as `criu-loses-a-unix-writers-chosen-signal`, with `TestAUnixWriterWithAShortQueueGetsItsChosenSignal`.
+The script passed under both engines. The wrong guess was that one `SIGIO` too many does no harm. An independent test found two bugs that were worse than this one, so the commit was undone:
 
-**Tests.** `TestARestoredUnixWriterHearsOfRoom`, the row `unix_writer` of `TestTimersAndWaitsAreCarried`, which failed before, and the script under both engines.
+- [A move killed a worker](move-kills-a-worker-with-a-spurious-sigio.md) that had never waited for room.
+- [A move hung for 31 s](async-unix-socket-freezes-a-container-for-30-s.md) if a child's end of a pair had `O_ASYNC`.
+
+**Left to try.** Carry the source's `SOCKWQ_ASYNC_NOSPACE`, and act only if it was set. That needs a way to learn the flag. The standby must pass over the guests that a parent makes for its child, and visit the child's own descriptors under `Taken`.

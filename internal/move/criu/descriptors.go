@@ -323,15 +323,15 @@ func (s *descriptors) add(fd, process, theirs int) error {
 	if err := checkNoPackets(fd, kind); err != nil {
 		return err
 	}
-	if mayAwaitRoom(fd) {
-		s.Async = append(s.Async, heldFD{Process: process, FD: theirs})
-	}
 	switch kind {
 	case unix.SOCK_STREAM:
 		if err := checkStream(fd); err != nil {
 			return err
 		}
 		s.Loopback = append(s.Loopback, loopbackPorts(fd)...)
+		if mayAwaitRoom(fd) {
+			s.Async = append(s.Async, heldFD{Process: process, FD: theirs})
+		}
 	case unix.SOCK_DGRAM:
 		if err := s.addDatagrams(fd, process, theirs); err != nil {
 			return err
@@ -393,16 +393,15 @@ func checkSendsNoUrgent(view *hiddenView, d descriptor, fd int) error {
 	return errors.Join(view.err, err)
 }
 
-// mayAwaitRoom reports whether a TCP or Unix socket's owner may be waiting for the SIGIO that says it has room.
+// mayAwaitRoom reports whether a stream socket's owner may be waiting for the SIGIO that says it has room.
 func mayAwaitRoom(fd int) bool {
 	flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0) // It cannot fail for an open descriptor.
 	if flags&unix.O_ASYNC == 0 {
 		return false
 	}
-	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)                     // The call fails for a socket that has no queue.
-	isTCP, _ := speaksTCP(fd)                                            // The other checks meet that failure.
-	family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN) // Every socket has one.
-	return queued > 0 && (isTCP || family == unix.AF_UNIX)
+	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // The call fails for a socket that has no queue.
+	isTCP, _ := speaksTCP(fd)                        // The other checks meet that failure.
+	return queued > 0 && isTCP
 }
 
 // speaksTCP is false for a raw socket of that protocol, and for one of another family whose protocol has the same number.

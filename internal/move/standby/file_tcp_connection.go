@@ -330,9 +330,7 @@ func (t *Standby) silence(fd int) error {
 // awaitRoom follows the comparison, which a signal would spoil.
 func (t *Standby) awaitRoom() error {
 	for _, d := range t.descriptors.message.Descriptors {
-		_, isConnection := d.File.(*connection)
-		_, isUnix := d.File.(*unixSocket)
-		if (isConnection || isUnix) && d.Flags&unix.O_ASYNC != 0 {
+		if _, isConnection := d.File.(*connection); isConnection && d.Flags&unix.O_ASYNC != 0 {
 			if err := borrow(t.pidfd, d.FD, tcprepair.AwaitRoom); err != nil {
 				return err
 			}
