@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -66,9 +68,72 @@ func (n *HostNames) take(machineDir string) error {
 	if len(n.Entries) == 0 || len(entriesOf(n.Host, string(hosts))) > 0 { // The machine's own file will do, and stays up to date.
 		return nil
 	}
-	own := coverPath(machineDir, hostsFile)
-	if err := writeCover(own, []byte(string(hosts)+"\n"+strings.Join(n.Entries, "\n")+"\n")); err != nil {
+	const periodMs = 1000 // An edit in place changes no mount.
+	c := &hostsCover{names: n, path: coverPath(machineDir, hostsFile)}
+	if err := writeCover(c.path, nil); err != nil {
 		return err
 	}
-	return cover(map[string]string{hostsFile: own}) // useResolver keeps it covered.
+	return repeatForGood(periodMs, c.refresh)
+}
+
+// A hostsCover shows the machine's /etc/hosts with a program's entries added.
+type hostsCover struct {
+	names *HostNames
+	path  string
+	// beneath is the machine's file, which the cover hides, and copied is its state at the last copy.
+	beneath *os.File
+	copied  fs.FileInfo
+}
+
+// refresh follows both an edit of the machine's file and its replacement, which uncovers it.
+func (c *hostsCover) refresh() error {
+	ours, err := os.Stat(c.path)
+	if err != nil {
+		return err
+	}
+	shown, err := os.Stat(hostsFile)
+	if err != nil {
+		return err
+	}
+	if os.SameFile(shown, ours) && c.beneath != nil {
+		return c.copy()
+	}
+	file, err := os.Open(hostsFile)
+	if err != nil {
+		return err
+	}
+	if c.beneath != nil {
+		_ = c.beneath.Close() // It was only read.
+	}
+	c.beneath, c.copied = file, nil
+	if err := c.copy(); err != nil {
+		return err
+	}
+	// By now the path may lead to a newer file than the one that was copied.
+	return cover(map[string]string{fmt.Sprint("/proc/self/fd/", file.Fd()): c.path})
+}
+
+// copy writes the cover again if the machine's file has changed. A reader never finds it emptied.
+func (c *hostsCover) copy() error {
+	state, err := c.beneath.Stat()
+	if err != nil || c.copied != nil && state.Size() == c.copied.Size() && state.ModTime().Equal(c.copied.ModTime()) {
+		return err
+	}
+	hosts, err := io.ReadAll(io.NewSectionReader(c.beneath, 0, state.Size()))
+	if err != nil {
+		return err
+	}
+	if len(entriesOf(c.names.Host, string(hosts))) == 0 {
+		hosts = fmt.Appendf(hosts, "\n%s\n", strings.Join(c.names.Entries, "\n"))
+	}
+	file, err := os.OpenFile(c.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(hosts)
+	if err := errors.Join(err, file.Truncate(int64(len(hosts))), file.Close()); err != nil {
+		return err
+	}
+	c.copied = state
+	return nil
 }

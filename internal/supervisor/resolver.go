@@ -31,7 +31,7 @@ func mountResolver(machineDir string, cover func(map[string]string) error) error
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := unix.Mount("perch", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "size=1m"); err != nil {
+	if err := unix.Mount("perch", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil { // A copy of /etc/hosts may have any size.
 		return os.NewSyscallError("mount", err)
 	}
 	contents := map[string][]byte{resolvConf: []byte(resolverSettings)}
@@ -40,7 +40,7 @@ func mountResolver(machineDir string, cover func(map[string]string) error) error
 	} else if viaResolved.Match(nss) {
 		contents[nsswitchConf] = viaResolved.ReplaceAll(nss, []byte("${1}dns"))
 	}
-	covers := map[string]string{hostsFile: coverPath(machineDir, hostsFile)} // Only an arriving program may be given that file.
+	covers := map[string]string{}
 	for path, content := range contents {
 		covers[path] = coverPath(machineDir, path)
 		if err := writeCover(covers[path], content); err != nil {
@@ -70,22 +70,24 @@ func writeCover(path string, content []byte) error {
 
 // coverForGood covers some paths now, and again whenever one is replaced.
 func coverForGood(covers map[string]string) error {
+	return repeatForGood(-1, func() error { return cover(covers) })
+}
+
+// repeatForGood calls mend now, whenever the mounts change, and after each period unless that is negative.
+func repeatForGood(periodMs int, mend func() error) error {
 	mounts, err := unix.Open("/proc/self/mounts", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open /proc/self/mounts", err)
 	}
-	err = cover(covers)
-	go keepCovered(mounts, covers)
+	err = mend()
+	go keepCovered(mounts, periodMs, mend)
 	return err
 }
 
-// cover mounts a file or directory over each path that does not already show it. The cover of /etc/hosts need not exist.
+// cover mounts a file or directory over each path that does not already show it.
 func cover(covers map[string]string) error {
 	for path, with := range covers {
 		ours, err := os.Stat(with)
-		if path == hostsFile && errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
 		if err != nil {
 			return err
 		}
@@ -104,13 +106,13 @@ func cover(covers map[string]string) error {
 }
 
 // keepCovered puts back the mounts that the kernel drops when the machine replaces a file, as DHCP clients do.
-func keepCovered(mounts int, covers map[string]string) {
+func keepCovered(mounts, periodMs int, mend func() error) {
 	const retryMs = 1000
 	for timeout := 0; ; {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(mounts), Events: unix.POLLPRI}}, timeout); err != nil && !errors.Is(err, unix.EINTR) {
 			return
 		}
-		if timeout = -1; cover(covers) != nil {
+		if timeout = periodMs; mend() != nil {
 			timeout = retryMs
 		}
 	}

@@ -10,6 +10,6 @@
 
 The name alone would have broken programs that look it up, since often only its own machine's `/etc/hosts` has it. So the lines with that name go along. If the target's file lacks the name, the program gets a private copy with those lines added.
 
-**Cost.** Such a program does not see later edits of the target's `/etc/hosts`. No program that can move sees its machine being renamed. A move to a host of 0.7 still changes the name.
+**Cost.** At first that copy [went stale](moved-program-reads-a-stale-hosts-file.md), and [had a limit](large-hosts-file-refuses-every-program.md). No program that can move sees its machine being renamed. A move to a host of 0.7 still changes the name.
 
 **Tests.** That script, `moved-program-cannot-look-its-host-name-up` and `TestOnlyTheEntriesOfTheHostsNameAreTaken`.
