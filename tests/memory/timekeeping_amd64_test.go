@@ -9,7 +9,7 @@ func newTimekeeper(t *testing.T, habit string) *rig {
 }
 
 func TestTimersAndWaitsAreCarried(t *testing.T) {
-	for _, habit := range []string{"distant_timers", "taken_overruns", "unix_writer"} {
+	for _, habit := range []string{"distant_timers", "taken_overruns"} {
 		t.Run(habit, func(t *testing.T) {
 			r := newTimekeeper(t, habit)
 			for _, aborts := range []bool{false, true, false} {

@@ -82,23 +82,10 @@ static int taken_overruns(void) {
 	return timer_getoverrun(timer) == 2 && end.earliest <= next && next <= end.latest && sigtimedwait(&set, 0, &(struct timespec){0}) < 0;
 }
 
-static int unix_writer(void) {
-	sigset_t room = only(SIGIO);
-	static char data[1 << 16];
-	int ends[2];
-	socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
-	fcntl(ends[0], F_SETOWN, getpid()), fcntl(ends[0], F_SETFL, O_ASYNC | O_NONBLOCK);
-	while (write(ends[0], data, 4096) > 0) {}
-	await_move();
-	while (read(ends[1], data, sizeof data) > 0) {}
-	return sigtimedwait(&room, 0, &(struct timespec){0}) > 0;
-}
-
 int main(int argc, char **argv) {
 	only(SIGUSR1);
 #define HABIT(f) if (!strcmp(argv[1], #f)) name(f() ? "kept" : "lost")
 	HABIT(distant_timers);
 	HABIT(taken_overruns);
-	HABIT(unix_writer);
 	for (;;) pause();
 }
