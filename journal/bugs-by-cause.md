@@ -57,6 +57,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [An agent that had been given up took a new container](bugs/given-up-agent-takes-a-new-container.md)
 - [A task's history, a move's age and the digests gave false evidence](bugs/history-names-the-wrong-host.md)
 - [Inherited descriptors kept a small task on its host](bugs/inherited-descriptors-reserve-too-much.md)
+- [A connect that was once interrupted kept a task from moving](bugs/interrupted-connect-keeps-a-task-from-moving.md)
 - [An interrupted `podman stop` pinned a container](bugs/interrupted-podman-stop-pins-a-container.md)
 - [A late answer to a closed twin changes a UDP socket's port (open)](bugs/late-answer-to-a-closed-twin-changes-a-udp-sockets-port.md)
 - [A late host stalled its rack's drain](bugs/late-host-stalls-its-racks-drain.md)
@@ -78,6 +79,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A CNI 0.3 DEL succeeded without the cluster's directory](bugs/old-cni-del-succeeds-without-the-cluster.md)
 - [An owed `discard` ended a live copy in the same epoch](bugs/owed-discard-kills-a-container-that-came-back.md)
 - [An owner that was removed between hops came back](bugs/owner-removed-between-hops-comes-back.md)
+- [A parked first thread made another's wait begin again](bugs/parked-first-thread-begins-anothers-wait-again.md)
 - [An obstacle that had passed made a drain restart a container](bugs/passed-obstacle-makes-a-drain-restart-a-container.md)
 - [A paused drain hid a replica from its spread group](bugs/paused-drain-hides-a-replica-from-its-group.md)
 - [A paused sender did not hear of a reset that was lost](bugs/paused-sender-misses-a-lost-reset.md)
@@ -386,6 +388,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move told each parent that its child had stopped](bugs/move-tells-a-parent-of-its-childs-stop.md)
 - [A move unshared the loader's pages, and its task was killed](bugs/move-unshares-the-loaders-pages.md)
 - [A moved pod read that it had no labels](bugs/moved-pod-reads-that-it-has-no-labels.md)
+- [A moved reader took the next connection's data](bugs/moved-reader-takes-the-next-connections-data.md)
 - [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
 - [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
@@ -729,6 +732,7 @@ An older process, format or rule was still in use during or after an upgrade.
 - [The first move of a program that 0.5 started still has some of that release's losses](bugs/first-move-from-0-5-has-some-of-its-losses.md)
 - [The first move of a program that 0.6 started had that release's losses](bugs/first-move-from-0-6.md)
 - [Going back after the finish stranded every host](bugs/going-back-after-the-finish-strands-hosts.md)
+- [Going back to 0.7 killed a task in a timed wait](bugs/going-back-kills-a-task-in-a-timed-wait.md)
 - [An agent that went back to 0.4 could not find a later supervisor](bugs/going-back-to-0-4-lost-the-supervisor.md)
 - [A host that missed the upgrade was never fenced](bugs/host-that-missed-the-upgrade-is-never-fenced.md)
 - [A move from a host of 0.5 drops a worker's lock](bugs/move-from-0-5-drops-a-workers-lock.md)
@@ -944,3 +948,12 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [`O_ASYNC` on a child's Unix socket froze its container for 31 s](bugs/async-unix-socket-freezes-a-container-for-30-s.md)
+- [An `/etc/hosts` of over 1 MiB at the target refused every program](bugs/large-hosts-file-refuses-every-program.md)
+- [A move killed a worker with a `SIGIO` that nothing had caused](bugs/move-kills-a-worker-with-a-spurious-sigio.md)
+- [A moved program never saw edits of `/etc/hosts`](bugs/moved-program-reads-a-stale-hosts-file.md)

@@ -282,6 +282,7 @@ given-up-host-answers-for-a-minute: partial-view
 given-up-host-is-never-fenced: partial-view
 given-up-source-of-a-cold-move-starts-its-copy: partial-view
 going-back-after-the-finish-strands-hosts: releases
+going-back-kills-a-task-in-a-timed-wait: releases
 going-back-to-0-4-lost-the-supervisor: releases
 gone-source-stops-a-limited-drain: missed-case
 guides-second-restore-takes-the-first-ones-backup: interface
@@ -305,6 +306,7 @@ inherited-area-takes-in-no-new-mapping: platform
 inherited-descriptors-reserve-too-much: guess
 input-with-another-meaning: interface
 intake-sleeps-on-a-packet-with-news: missed-case
+interrupted-connect-keeps-a-task-from-moving: guess
 interrupted-podman-stop-pins-a-container: guess
 ipv4-client-finds-no-name-with-addrconfig: platform
 ipv4-fragments: several
@@ -455,6 +457,7 @@ moved-pod-loses-what-it-makes: not-carried
 moved-pod-reads-that-it-has-no-labels: side-effect
 moved-pod-with-a-dot-cannot-resolve-its-host-name: missed-case
 moved-pods-secret-outlasts-it: missed-case
+moved-reader-takes-the-next-connections-data: side-effect
 moved-socket-reneges: not-carried
 moved-task-loses-its-routes-in-a-bounce: guess
 moved-task-reads-the-targets-stale-cache-of-nfs: platform
@@ -525,6 +528,7 @@ packaged-target-refuses-most-tasks: interface
 packets-arrive-twice: race
 pages-contradict-each-other: interface
 pages-that-were-untrue: interface
+parked-first-thread-begins-anothers-wait-again: guess
 passed-obstacle-makes-a-drain-restart-a-container: guess
 passing-directories-abort-a-move: platform
 passing-refusal-barred-a-target: timer

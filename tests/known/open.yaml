@@ -88,6 +88,11 @@ bugs:
     text: >-
       While memory is copied ahead, a new mapping does not merge with an older neighbour at once, so an `mremap` across both can fail. So can one within that mapping, if `mprotect` has divided it before its first write.
     scripts: [precopy-keeps-a-new-mapping-from-merging]
+  - name: move-ends-a-timed-wait
+    kind: wrong answer
+    text: >-
+      A live move ends `epoll_wait`, `sigtimedwait` and the like with `EINTR` if they have a timeout, as any stop does. Repeat the call.
+    scripts: [move-ends-a-timed-wait]
   - name: move-hides-the-freezes-file-events
     kind: wrong answer
     text: >-
@@ -210,6 +215,11 @@ bugs:
       Two hosts share one kernel, and one's directory for a task lies inside the other's. If the source's mover dies as the copy begins, the target writes copies among the task's own files. Give such hosts separate directories.
     tests:
       - {package: internal/move/part/files, name: TestATargetLeavesAnOverlappingDirectoryAloneThoughTheSourceHasDied}
+  - name: select-ends-late
+    kind: wrong answer
+    text: >-
+      The timeout of `select`, `pselect` or `ppoll` does not count a freeze, so the call ends late by that much.
+    scripts: [select-ends-late]
   - name: move-changes-small-settings
     kind: wrong answer
     text: >-
@@ -225,6 +235,11 @@ bugs:
     text: >-
       A signal's handler interrupts a reading of the clock, and has over 128 KiB on its stack at a freeze. The move goes ahead, and that one reading can be wrong by the hosts' difference in uptime.
     scripts: [deep-handler-moves-with-half-a-clock-reading]
+  - name: connect-under-a-handler-fails-after-a-move
+    kind: wrong answer
+    text: >-
+      If a signal's handler has interrupted a blocking `connect`, and still runs at a live move, the call fails with `EISCONN`. The connection is made, so take that for success.
+    scripts: [connect-under-a-handler-fails-after-a-move]
   - name: link-news-is-dropped
     kind: wrong answer
     text: >-
@@ -311,6 +326,11 @@ bugs:
     text: >-
       If `perch` is installed outside the system's directories, as in `/opt`, no program moves between hosts with different builds, though a dry run passes. Install it in `/usr/local/bin`.
     scripts: [upgrade-pins-programs-where-perch-is-not-in-usr]
+  - name: move-loses-a-unix-writers-sigio
+    kind: crash or hang
+    text: >-
+      A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
+    scripts: [move-loses-a-unix-writers-sigio]
   - name: suspended-client-blocks-a-restart
     kind: crash or hang
     text: >-
