@@ -129,6 +129,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [ADD took the address of a task that is no namespace](bugs/add-takes-a-go-tasks-address.md)
 - [--allow-cold lifted the default stall of a task that forbids cold moves](bugs/allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it.md)
 - [After an upgrade or a restore, another machine could take a live host's name](bugs/another-machine-takes-a-live-name.md)
+- [`O_ASYNC` on a child's Unix socket froze its container for 31 s](bugs/async-unix-socket-freezes-a-container-for-30-s.md)
 - [A container with the least weight never stopped on a busy host](bugs/best-effort-container-on-a-busy-host-never-stops.md)
 - [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
 - [A cancelled drain gave tasks to a host that was switched off](bugs/cancelled-drain-gives-tasks-to-a-dead-host.md)
@@ -377,6 +378,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move abandoned a robust mutex](bugs/move-abandons-a-robust-mutex.md)
 - [A move dropped the file of a closed Unix listener](bugs/move-drops-the-file-of-a-closed-listener.md)
 - [A move by CRIU failed a connect that had succeeded](bugs/move-fails-a-connect-that-has-succeeded.md)
+- [A move killed a worker with a `SIGIO` that nothing had caused](bugs/move-kills-a-worker-with-a-spurious-sigio.md)
 - [A move's own route messages stopped the next move](bugs/move-leaves-a-route-watcher-unmovable.md)
 - [A move misled a goroutine inside SQLite](bugs/move-misleads-a-goroutine-in-sqlite.md)
 - [A move gave a Unix client a name](bugs/move-names-a-unix-client.md)
@@ -388,6 +390,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move told each parent that its child had stopped](bugs/move-tells-a-parent-of-its-childs-stop.md)
 - [A move unshared the loader's pages, and its task was killed](bugs/move-unshares-the-loaders-pages.md)
 - [A moved pod read that it had no labels](bugs/moved-pod-reads-that-it-has-no-labels.md)
+- [A moved program never saw edits of `/etc/hosts`](bugs/moved-program-reads-a-stale-hosts-file.md)
 - [A moved reader took the next connection's data](bugs/moved-reader-takes-the-next-connections-data.md)
 - [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
@@ -780,6 +783,7 @@ Work, memory or disk grew with the load, or a limit was too small for ordinary u
 - [A hot task's storm outlasts its moves (open)](bugs/hot-task-storm-outlasts-its-moves.md)
 - [A volume's journal needs room on the first disk](bugs/journal-of-a-volume-fills-the-first-disk.md)
 - [Each new leader reads a large account from its start (open)](bugs/large-census-restarts-with-each-leader.md)
+- [An `/etc/hosts` of over 1 MiB at the target refused every program](bugs/large-hosts-file-refuses-every-program.md)
 - [A large System V semaphore stopped a container's move](bugs/large-semaphore-stops-a-move.md)
 - [Large spread groups stalled the store](bugs/large-spread-groups-stall-the-store.md)
 - [Large states were frozen together, and waited for each other](bugs/large-states-freeze-together.md)
@@ -948,12 +952,3 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
-
-## Not labelled yet
-
-These entries have no line in the list of labels.
-
-- [`O_ASYNC` on a child's Unix socket froze its container for 31 s](bugs/async-unix-socket-freezes-a-container-for-30-s.md)
-- [An `/etc/hosts` of over 1 MiB at the target refused every program](bugs/large-hosts-file-refuses-every-program.md)
-- [A move killed a worker with a `SIGIO` that nothing had caused](bugs/move-kills-a-worker-with-a-spurious-sigio.md)
-- [A moved program never saw edits of `/etc/hosts`](bugs/moved-program-reads-a-stale-hosts-file.md)

@@ -21,6 +21,7 @@ answering-host-is-called-silent: lost-history
 answers-that-proved-nothing: several
 arrival-takes-room-that-it-never-reserved: guess
 arriving-volume-lengthens-anothers-freeze: limit
+async-unix-socket-freezes-a-container-for-30-s: missed-case
 attributes-were-not-read-back: platform
 audit-counts-time-without-a-majority: test
 audit-of-0-5-had-gaps: releases
@@ -332,6 +333,7 @@ label-given-between-hops-is-dropped: missed-case
 label-policy-keeps-an-old-record-in-its-budget: platform
 label-policy-strands-a-moved-pod: platform
 large-census-restarts-with-each-leader: limit
+large-hosts-file-refuses-every-program: limit
 large-semaphore-stops-a-move: limit
 large-spread-groups-stall-the-store: limit
 large-states-freeze-together: limit
@@ -413,6 +415,7 @@ move-gives-open-files-more-rights: not-carried
 move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
 move-keeps-a-divided-area-apart: not-carried
+move-kills-a-worker-with-a-spurious-sigio: side-effect
 move-leaves-a-route-watcher-unmovable: side-effect
 move-leaves-an-overlay-mounts-files-behind: guess
 move-loses-a-file-of-podman-cp: race
@@ -457,6 +460,7 @@ moved-pod-loses-what-it-makes: not-carried
 moved-pod-reads-that-it-has-no-labels: side-effect
 moved-pod-with-a-dot-cannot-resolve-its-host-name: missed-case
 moved-pods-secret-outlasts-it: missed-case
+moved-program-reads-a-stale-hosts-file: side-effect
 moved-reader-takes-the-next-connections-data: side-effect
 moved-socket-reneges: not-carried
 moved-task-loses-its-routes-in-a-bounce: guess
