@@ -411,3 +411,20 @@ It called the tests of overfull pipes weaker on their size, which nothing holds 
 **No test has seen** that last mend, nor run the checksums against corruption, the mends at gateways, the UDP slots, or the subPaths.
 
 `holds-ordinary-tasks-move` ran whole for programs after the mends of moves: 91 of 92 moved, and the other is the listed family of 151 processes. Under Podman its first 50 cases held before its time ran out.
+
+### After the work on speed
+
+| Part | Commit | Found | Held |
+|---|---|---|---|
+| The changes to moves | 7b85f920 | 3, of which 2 are regressions, and two weakened tests | About 600 moves under cuts, resets, pauses and kills, also with 0.7; 860 calls of `podman cp` over 46 hops |
+| The packet path and drains, with a record of clients' requests | 7b85f920 | 8, of which 3 are regressions; 2 lose data | 1.09 million answers through drains and 167 faults, also with 0.7. The 2 s held in the four runs with no loss of packets. |
+| The next fixes: waits, timers, stops and deadlines | 2178d4ac | 10, of which 6 are regressions; 3 lose data | Go, a JVM, Node, Python and redis through drains; cold moves through restarts |
+| The next fixes: sockets, settings and runtimes | 2178d4ac | 7, all regressions; 1 loses data | Groups of UDP sockets, owners, Podman's logs and seals; nine moves under load |
+
+A first test of the changes to moves was cut short, and found three regressions of one change, which was [undone](bugs/standby-reads-its-files-ahead.md).
+The last two tests led to three more fixes being undone: [timed waits](bugs/move-ends-a-timed-wait.md), [a handler over a connect](bugs/connect-under-a-handler-fails-after-a-move.md), and [a Unix writer's signal](bugs/move-loses-a-unix-writers-sigio.md). Every other find is mended or listed.
+
+**Changed tests.** Three were weaker, and each now has a companion that fails with the planted bug. `tests/memory` no longer moves at version 7.
+Nobody else has checked those companions, nor the audit's new way of telling a program's machine.
+
+**No test has seen** the mends and undoings after 2178d4ac, the third share of a link, or the rule for a listed host's clone. None ran the bypass's authentication, the pin, Kubernetes' new fixes, or anything under cgroup v2.

@@ -84,3 +84,18 @@ None of these was run, unless it says so.
 - Salvage applies for the whole life of a task that an abort started, so a deliberate deletion months later frees no disk for a week.
 - The webhook also changes a static pod's mirror, which then shows 3 while kubelet uses 1.
 - The claim that three failures suffice assumes that probes fail by timeout. After a slow probe, kubelet's pending tick can put three quick failures within a second.
+
+## After the work on speed
+
+- An error in `StandbyTree.Release` discards a cgroup that is still frozen, which hangs under cgroup v1. Its one known trigger is gone.
+- Any follower's `Listed` starts a task that awaits the store, so one that lags could start a copy that was given up.
+- The finisher looks its descriptor up afresh after `ppoll`, so it may act on [the next connection with that number](bugs/moved-reader-takes-the-next-connections-data.md).
+- Beside six slow writers, a client waited 3 s on crowded cores. No report of a freeze includes the time that a thread is parked.
+- A drain's check of a task can be a minute old when the task moves.
+- `leaveHungTargets` can act twice for one task. No test fails without `liveCopyTime`.
+- Pausing agents and gateways reset one connection to a server with SYN cookies in 2 of 9 runs, and a gateway's death in 1 of 14. Release 0.7 does so too.
+- Podman's `--timeout` gained 2 s over three hops.
+- Read-only mounts of `/usr`, `/lib` and `/lib64` stretch a small container's move to 2 to 4 s.
+- `kubectl apply --server-side` reports a conflict for a pod whose threshold was raised.
+- With three routers, one that restarts beside a rebooting replica stops the store.
+- `audit:criu`, on cores that had a load of over 100, once saw no requested move commit for 20 s. Its drain's moves took 6 to 8 s each then.
