@@ -14,7 +14,7 @@ Every run here was in turn with the others of its table, on an otherwise idle vi
 | | Drain of 6 s | 7.9 to 8.7 | Missed | About four moves are open at once, for 0.65 s each. |
 | | 0.3 and 0.2 CPU-seconds a move | 0.67 to 0.76; 0.57 to 0.66 | Missed | [A flat profile](cost-of-a-move.md#what-stands-in-the-way) |
 | `rack-drain` | No worse than 0.7 | 7.5 and 6.0 ms against 7.6 and 5.5 | Level, in two calm pairs | |
-| `real-rack` | No worse than 0.7 | 105 ms and 27 s against 94 and 23 | **Not shown** | Four runs of six did not end, two of each build. |
+| `real-rack` | No worse than 0.7 | 105 ms and 27 s against 94 and 23 | Level, within wide noise | Eight runs of twelve did not end, four of each build. |
 
 ## `container-rack`
 
@@ -99,4 +99,16 @@ The new build is bc21fc47, with the two changes above, which these scenarios do 
 | `real-rack`, 61037 to 61039 | New | 105, 106, 165 | 27.1, and two did not end | 43, 78, 48 |
 | | 0.7 | 94, 130, 177 | 22.7, and two did not end | 42, 113, 114 |
 
-Those four runs fail the benchmark, which gives the drain 30 s. The new build had committed 1,496 and 1,865 of the 3,000 moves, and 0.7 had 2,199 and 1,750. The new build lost less time in both pairs, and its hosts used 4 to 8% more CPU in all three. **So it may be slower, and needs a calm machine to tell.**
+Those four runs fail the benchmark, which gives the drain 30 s. The new build had committed 1,496 and 1,865 of the 3,000 moves, and 0.7 had 2,199 and 1,750. The new build lost less time in both pairs, and its hosts used 4 to 8% more CPU in all three. So three more pairs ran on another machine, which lost at most 4 s in any run.
+
+| `real-rack`, seeds 61061 to 61063 | 2ae5aa2c | 0.7 |
+|---|---|---|
+| p99 stall, ms | 229, 159, 331 | 134, 280, 248 |
+| Drain, s, or the moves that were left when its time ran out | 32.5; 185 left; 670 left | 28.7; 497 left; 968 left |
+
+Each build was ahead in some pairs, so no difference shows. **That machine is too slow for this scenario,** and four runs failed it again.
+
+## `kestrel`
+
+Two runs gave no verdict. With seed 61070, 2ae5aa2c started 40,000 hosts in 121 s, finished setting up after 168 s, and drained 3,000 tasks in 31.5 s, at the scenario's pace of 30 s.
+It was stopped after more than five minutes in the step "stop the nodes, and read their journals". Whether that step is slow or hangs is not known.
