@@ -7,9 +7,9 @@ Every run here was in turn with the others of its table, on an otherwise idle vi
 
 | Scenario | Target | Measured | Result | What stands in the way |
 |---|---|---|---|---|
-| `container-rack` | p99 stall of 150 ms | 302 to 498 | Missed | The two large redis servers wait for a core in the midst of their copies. |
-| | Drain of 31 s | 46 to 54 | Missed | The largest task's move fills the drain, at about 200 MiB/s, since its movers wait for cores too. |
-| | Writes in a copy under 50 ms at p99 | 165 to 198 | Missed | The same waits |
+| `container-rack` | p99 stall of 150 ms | 390 to 864 | Missed | The two large redis servers wait for a core in the midst of their copies. |
+| | Drain of 31 s | 51 to 57 | Missed | The largest task's move fills the drain, at about 200 MiB/s, since its movers wait for cores too. |
+| | Writes in a copy under 50 ms at p99 | 149 to 181 | Missed | The same waits |
 | `full-host` | p99 stall of 25 ms | 34 to 42 | Missed | A JVM's freeze of 36 ms |
 | | Drain of 6 s | 7.9 to 8.7 | Missed | About four moves are open at once, for 0.65 s each. |
 | | 0.3 and 0.2 CPU-seconds a move | 0.67 to 0.76; 0.57 to 0.66 | Missed | [A flat profile](cost-of-a-move.md#what-stands-in-the-way) |
@@ -18,7 +18,7 @@ Every run here was in turn with the others of its table, on an otherwise idle vi
 
 ## `container-rack`
 
-The new build is 428250f4 with the spare share below, and with [a weight](mount-lock.md) that was then removed. In a smaller drain that weight halved the longer freezes, and did not shorten the worst stall. **The code without it was not timed at this size on a calm machine.**
+The new build is 428250f4 with the spare share below, and with [a weight](mount-lock.md) that was then removed. In a smaller drain that weight halved the longer freezes, and did not shorten the worst stall. Without it, 2ae5aa2c had p99 stalls of 864, 408 and 390 ms on another machine, and longest freezes of 316, 339 and 162. [The manual](../docs/performance.md) has that series.
 
 | Seeds 61024 to 61026 | New | 0.7 |
 |---|---|---|
