@@ -57,3 +57,6 @@ These bugs ended so, **without a fix**. Each needs a running node or program of 
 | `upgrade-restarts-pods` | Pods failed their liveness probes while a node of 0.6 pulled the new image. |
 | `host-of-0-6-drops-a-programs-max-stall` | Such a host dropped the limit from a program's recipe. |
 | `dry-run-in-mid-upgrade-ignores-max-stall` | Below cluster version 0.7, a dry run ignored a limit for which the drain was refused. |
+
+The branches for a target of 0.6 went later, from twelve files of the movers and from the limit on freezes. A stream's entry without a checksum is now an error. Three tests of those branches went with them.
+The dumping of shared pages, which one of those also played, keeps its rows in the tests of families.

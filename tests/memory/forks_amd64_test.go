@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -9,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/version"
 	"perch.example/perch/mover"
 )
 
@@ -87,43 +87,14 @@ func TestAForkInMidMoveSharesWhatHasBeenSent(t *testing.T) {
 	}
 }
 
-// An oldCluster is a source whose agent has not reached version 0.7.
-type oldCluster struct{ mover.Mover }
-
-func (o oldCluster) PrepareCheckpoint(ctx context.Context, t mover.Task, to io.Writer) error {
-	t.Version = 6
-	return o.Mover.PrepareCheckpoint(ctx, t, to)
-}
-
-func TestForATargetOf06SharedPagesAreDumped(t *testing.T) {
-	for _, args := range []string{"96 4 same-bounds area-below", "96 4 same-bounds later"} {
-		t.Run(args, func(t *testing.T) {
-			r := newFamily(t, args)
-			r.Mover = oldCluster{r.Mover}
-			m := &move{ready: func() {
-				r.signal(r.processes()[0], unix.SIGUSR1)
-				r.awaitName("ready")
-			}}
-			if size := r.moveFamily(m); m.frozen < size || !strings.Contains(m.warnings, "in the freeze") {
-				t.Errorf("%d MiB were dumped, with the warning %q", m.frozen/mebibyte, m.warnings)
-			}
-		})
-	}
-}
-
 func TestWhatWouldSwellIsRefusedBeforeTheFreeze(t *testing.T) {
-	for _, c := range []struct {
-		args    string
-		version uint8
-		reason  string
-	}{
-		{"64 4 moves-it", 7, "different addresses"},
-		{"64 4 watches-parent", 7, "PR_SET_PDEATHSIG"},
-		{"64 4", 6, "version 0.7"},
+	for _, c := range []struct{ args, reason string }{
+		{"64 4 moves-it", "different addresses"},
+		{"64 4 watches-parent", "PR_SET_PDEATHSIG"},
 	} {
 		t.Run(c.args, func(t *testing.T) {
 			r, asked := newFamily(t, c.args), task
-			asked.Version = c.version
+			asked.Version = uint8(version.V7)
 			report, err := mover.Check(t.Context(), r.Mover, asked)
 			if err != nil || len(report.Obstacles) != 1 || !strings.Contains(report.Obstacles[0].Reason, c.reason) {
 				t.Error("the check gave", report.Obstacles, err)

@@ -49,13 +49,3 @@ func TestNoThreadMovesInAHandlerThatHasInterruptedTheVDSO(t *testing.T) {
 		})
 	}
 }
-
-// Such a host would not put the code into its vDSO with which a thread finishes its call.
-func TestABlockedTransferDoesNotMoveToAHostOf06(t *testing.T) {
-	r := newKeeper(t, "blocked_transfers")
-	r.Mover = oldCluster{r.Mover}
-	if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), "0.6 would cut short") {
-		t.Errorf("the move ended with %v", err)
-	}
-	r.expectKept()
-}

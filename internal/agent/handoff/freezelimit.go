@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"perch.example/perch/internal/base/timer"
-	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -24,8 +23,7 @@ type freezeLimit struct {
 
 // limitForecast turns a forecast that is too long into an obstacle.
 func (k *Keeper) limitForecast(mv *move, a *wire.Assessment) {
-	// Before 0.7 no caller could allow a longer stall, so there is no default.
-	if !mv.cold && (k.Version() >= version.V7 || a.MaxStall != 0) {
+	if !mv.cold {
 		a.LimitStall(mv.out.limit.asked)
 	}
 }
@@ -39,12 +37,8 @@ func (k *Keeper) limitFreeze(now time.Time, mv *move) {
 	if mv.cold || limit == 0 {
 		return
 	}
-	cause := wire.CauseStalled
-	if k.Version() < version.V7 {
-		cause = wire.CauseCheckpointFailed
-	}
 	l.timer.Fire = func(now time.Time) {
-		k.keep(now, mv, cause, fmt.Sprintf("its freeze reached the limit of %v", limit))
+		k.keep(now, mv, wire.CauseStalled, fmt.Sprintf("its freeze reached the limit of %v", limit))
 	}
 	k.timers.Set(&l.timer, now.Add(limit))
 }

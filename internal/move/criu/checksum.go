@@ -26,7 +26,7 @@ var errGarbled = errors.New("it has changed on its way between the movers")
 type checkedArchive struct {
 	archive *tar.Reader
 	sum     checksum
-	// wanted is what the present entry says. Release 0.6 leaves it empty.
+	// wanted is what the present entry says, or empty before the first.
 	wanted string
 }
 
@@ -44,6 +44,9 @@ func (c *checkedArchive) next() (*tar.Header, error) {
 	header, err := c.archive.Next()
 	if err != nil {
 		return nil, err
+	}
+	if header.Uname == "" {
+		return nil, errGarbled
 	}
 	c.sum.add([]byte(header.Name))
 	c.wanted = header.Uname

@@ -162,9 +162,6 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 		if err == nil {
 			err = leaveClockCode(tree)
 		}
-		if err == nil && tree.oldTarget {
-			err = checkNoFinisher(tree)
-		}
 		if _, unknown := errors.AsType[mover.Obstacle](err); !unknown && !errors.Is(err, sqlite.ErrBusy) {
 			return told, err
 		} else if unhidden := b.hideStops(tree, told); unhidden != nil {

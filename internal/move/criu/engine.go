@@ -61,7 +61,7 @@ type standbyHost interface {
 // planStandbys returns the departures of some running trees, which the caller must close. Its error says why CRIU must
 // carry them.
 func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
-	if err := p.checkMayUseStandbys(trees); err != nil {
+	if err := p.checkMayUseStandbys(); err != nil {
 		return nil, err
 	}
 	company := new(standby.Company) // The containers of a pod may be connected to one another.
@@ -76,15 +76,12 @@ func (p *Pipeline) planStandbys(trees []Tree) (all departures, err error) {
 	return all, nil
 }
 
-func (p *Pipeline) checkMayUseStandbys(trees []Tree) error {
+func (p *Pipeline) checkMayUseStandbys() error {
 	if err := wantsStandby(); err != nil {
 		return err
 	}
 	if _, can := p.workload.(standbyHost); !can {
 		return errors.New("a standby cannot carry a program of `perch run`")
-	}
-	if trees[0].oldTarget {
-		return errors.New("a standby needs cluster version 0.7, which `perch upgrade finish` sets")
 	}
 	return p.checkNotRefused()
 }
@@ -99,7 +96,7 @@ func engineFor(notStandby error) mover.Engine {
 	return mover.Engine{Name: mover.CRIU, NotStandby: notStandby.Error()}
 }
 
-// engineStream names the engine, beside the carriers' first copy. A move that may have a host of 0.6 lacks it.
+// engineStream names the engine, beside the carriers' first copy.
 const engineStream = carrierPrefix + "engine"
 
 // An engineChoice is what that stream has.
@@ -110,7 +107,7 @@ type engineChoice struct {
 }
 
 func (p *Pipeline) sendEngine(out *sender) error {
-	if p.cold || p.trees[0].oldTarget {
+	if p.cold {
 		return nil
 	}
 	choice := engineChoice{Engine: p.engine}

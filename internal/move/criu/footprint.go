@@ -43,20 +43,13 @@ func finishMemory(images Images, restored []precopy.Process, lists loaders) erro
 func (p *Pipeline) listTrees(ctx context.Context, t mover.Task) ([]Tree, error) {
 	trees, err := p.workload.Trees(ctx, t)
 	for i := range trees {
-		trees[i].oldTarget = version.Number(t.Version) < version.V7
 		trees[i].targetOf07 = version.Number(t.Version) < version.V8
 	}
 	return trees, err
 }
 
 // memoryOptions describes a tree to package precopy.
-func memoryOptions(tree Tree) precopy.Options {
-	o := precopy.Options{Limit: tree.memoryLimit}
-	if tree.oldTarget {
-		o.NoPools = errors.New("that needs cluster version 0.7, which `perch upgrade finish` sets")
-	}
-	return o
-}
+func memoryOptions(tree Tree) precopy.Options { return precopy.Options{Limit: tree.memoryLimit} }
 
 // checkStaysShared fails if the pages that a tree's processes share could not stay shared, or could not stay lazily freed.
 func checkStaysShared(tree Tree) error {

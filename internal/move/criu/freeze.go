@@ -76,13 +76,11 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	tree, images := &f.trees[i], f.pages[i].images
 	tree.settings = f.network.Settings
-	if !tree.oldTarget {
-		from, err := readClocks(tree.Root)
-		if err != nil {
-			return err
-		}
-		found.TimersFrom = from
+	from, err := readClocks(tree.Root)
+	if err != nil {
+		return err
 	}
+	found.TimersFrom = from
 	h := holding{dumped: make(chan struct{}), reconnect: func() error { return nil }}
 	hold := sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
 	var early sync.WaitGroup

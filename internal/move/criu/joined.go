@@ -63,9 +63,8 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 		if !isJoined {
 			continue
 		}
-		// Release 0.6 refuses the trait, and forked processes would each get a copy of the written pages that they share. Either is
-		// worth it only for a lock that is already held.
-		if s.view.tree.oldTarget || len(children) > 0 && !m.Shared && m.HasOwnPages {
+		// Forked processes would each get a copy of the written pages that they share, which is worth it only for a lock that is held.
+		if len(children) > 0 && !m.Shared && m.HasOwnPages {
 			locks, err := s.hidden().FileAt(m.File).Locks()
 			if err != nil {
 				return nil, err

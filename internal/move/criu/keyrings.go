@@ -24,7 +24,7 @@ type loginKeyring struct {
 
 // loginKeyringOf returns nil unless a thread has one, and the target can make it.
 func loginKeyringOf(tree Tree, t, first hidden.Thread) (*hidden.Keyring, error) {
-	if t.SessionKeys != 1 || givenKeys(tree, t, first) > 0 || tree.oldTarget || !trace.Supported {
+	if t.SessionKeys != 1 || givenKeys(tree, t, first) > 0 || !trace.Supported {
 		return nil, nil
 	}
 	k, err := t.SessionKeyring()

@@ -119,7 +119,7 @@ func (m *member) checkTerminal(tree Tree) error {
 		has = has || d.name == "/dev/pts/0"
 		return nil
 	})
-	if err == nil && (tree.oldTarget || !has) { // CRIU makes it again only for a descriptor.
+	if err == nil && !has { // CRIU makes it again only for a descriptor.
 		return mover.Obstacle{Reason: fmt.Sprintf("container %s has a terminal", m.ID), Remedy: "start it without one"}
 	}
 	return err

@@ -177,15 +177,14 @@ func (d *departure) spareSearch(p precopy.Process, images Images) error {
 
 // checkMemorySettings fails for one that CRIU would drop.
 func checkMemorySettings(tree Tree) error {
-	carriesPolicies := !tree.oldTarget && trace.Supported
 	lost := func(s status, call string, err error) error {
-		if call != "" && (call != "mbind" || !carriesPolicies) {
+		if call != "" && (call != "mbind" || !trace.Supported) {
 			return fmt.Errorf("process %q has used %s, which a move would undo", s.name, call)
 		}
 		return err
 	}
 	err := eachHidden(tree, func(t, _ hidden.Thread, s status) error {
-		if t.HasMemoryPolicy && !carriesPolicies {
+		if t.HasMemoryPolicy && !trace.Supported {
 			return lost(s, "set_mempolicy", nil)
 		}
 		return lost(s, t.MemorySetting, nil)

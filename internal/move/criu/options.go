@@ -243,9 +243,9 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 }
 
 // addSegmentSize notes a connection's TCP_MAXSEG. That shows only once the connection has ended, so it is read from the
-// kernel. A host of 0.6 would read it back, and give up. fd is a copy of d.
+// kernel. fd is a copy of d.
 func (s *descriptors) addSegmentSize(view *hiddenView, d descriptor, fd int) error {
-	if isTCP, err := speaksTCP(fd); err != nil || !isTCP || view.tree.oldTarget || !isConnected(fd) {
+	if isTCP, err := speaksTCP(fd); err != nil || !isTCP || !isConnected(fd) {
 		return err
 	}
 	size, err := view.of(d.pid).File(d.number).ChosenSegmentSize()

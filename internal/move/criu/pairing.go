@@ -23,7 +23,7 @@ import (
 // An areaImage is the image of one process's areas.
 type areaImage struct {
 	mm.MmEntry
-	pid     int // the caller's id for the process, or zero at the target
+	pid     int // the caller's id for the process
 	magic   []byte
 	changed bool
 }
@@ -44,9 +44,7 @@ func helpPairing(images Images, dumped []precopy.Process) error {
 	}
 	processes = slices.DeleteFunc(processes, func(p *pstree.PstreeEntry) bool { return all[p.GetPid()] == nil || all[p.GetPpid()] == nil })
 	for _, p := range processes {
-		if child := all[p.GetPid()]; child.pid != 0 { // Only the source can prove that two ids are one file.
-			child.takeFileIDs(all[p.GetPpid()])
-		}
+		all[p.GetPid()].takeFileIDs(all[p.GetPpid()])
 	}
 	for _, p := range slices.Backward(processes) { // Children come first, since a new entry is one more for its own parent to match.
 		parent := all[p.GetPpid()]
@@ -63,27 +61,6 @@ func helpPairing(images Images, dumped []precopy.Process) error {
 		}
 	}
 	return nil
-}
-
-// helpOldSource does at the target what it can of helpPairing, for a source of 0.6. Those send no footprint.
-func helpOldSource(images Images) error {
-	if _, err := os.Stat(images.path(footprintName)); !gone(err) {
-		return err
-	}
-	processes, err := readProcessTree(images)
-	if gone(err) || err == nil && len(processes) == 1 { // CRIU reports a missing image itself.
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	var dumped []precopy.Process
-	for _, p := range processes {
-		if _, err := os.Stat(images.areas(int(p.GetPid()))); !gone(err) { // A zombie has no areas.
-			dumped = append(dumped, precopy.Process{OwnID: int(p.GetPid())})
-		}
-	}
-	return helpPairing(images, dumped)
 }
 
 // takeFileIDs gives a child's private areas of files the ids that its parent has for the same files, at the same places.

@@ -95,9 +95,6 @@ func mapsSharedFile(pid int) (bool, error) {
 
 // hideRobustLists runs at the source, once the trees have stopped and before their memory's last round.
 func (p *Pipeline) hideRobustLists(out *sender) error {
-	if p.trees[0].oldTarget { // A host of 0.6 would never reveal them.
-		return nil
-	}
 	exposed := map[int][]robustList{}
 	for _, tree := range p.trees {
 		err := tree.eachProcess(func(pid int, _ status) error {

@@ -84,9 +84,6 @@ func (h *heir) save(images Images) error { return writeImage(images.areas(h.id),
 
 // withMemory runs a restore whose processes get the pages of a stage.
 func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Images, restore func(context.Context, Images) error) error {
-	if err := helpOldSource(images); err != nil {
-		return err
-	}
 	heirs, err := readHeirs(images)
 	if err != nil {
 		return err

@@ -231,7 +231,6 @@ func (r *sorter) sort(from *tar.Reader) error {
 			if err = binary.Read(archive, binary.BigEndian, &theirs); err == nil {
 				r.source.hear(theirs, now())
 			}
-		case strings.HasPrefix(header.Name, "state for release 0.6/"): // an empty stream, by which 0.6 keeps a task from 0.5
 		case r.carriers[header.Name] != nil:
 			err = r.wayTo(header.Name).lend(archive, header.Size)
 		default:

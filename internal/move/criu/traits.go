@@ -123,9 +123,8 @@ func setNextWatch(s subject, next int) error {
 	return s.borrow(func(fd int) error { return os.NewSyscallError("ioctl", unix.IoctlSetInt(fd, setNext, next)) })
 }
 
-// readChosenMTU leaves it out for a target that may be of 0.6, which would refuse every BIND.
 func readChosenMTU(s subject) (int, error) {
-	if !s.isSocket() || s.view.tree.oldTarget {
+	if !s.isSocket() {
 		return 0, nil
 	}
 	return s.file().ChosenMTU()

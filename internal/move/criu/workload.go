@@ -24,8 +24,6 @@ type Tree struct {
 	restorer int
 	// memoryLimit is that of a container, or zero.
 	memoryLimit uint64
-	// oldTarget says that it may go to a host of 0.6.
-	oldTarget bool
 	// targetOf07 says that it may go to a host of 0.7.
 	targetOf07 bool
 	// brake holds it in the freeze.
