@@ -63,11 +63,6 @@ func (d *dispatcher) takeTurn(token string, ended chan struct{}) (before <-chan 
 	return nil
 }
 
-// awaitIdle returns once a copy has no call under way.
-func (d *dispatcher) awaitIdle(t mover.Task) {
-	_ = d.inTurn(context.Background(), t, func() error { return nil }) // which cannot fail
-}
-
 func moverOf(t mover.Task) mover.Mover { return mover.Socket(moverPath(t)) }
 
 // call runs a step at the task's mover, which it starts if there is none. absent holds for its error if the task is

@@ -8,8 +8,6 @@
 // step is finished whatever happens to the agent. If it dies, the next one undoes or finishes the move from its notes.
 //
 //	agent: Mover, dispatcher  -- steps -->  mover: steps, criu.Pipeline  -- link -->  supervisor: service
-//
-// An agent of release 0.6 knows only the supervisor's socket. The supervisor then runs a dispatcher in its place.
 package supervisor
 
 import (
@@ -32,7 +30,8 @@ import (
 const Command = "supervise"
 
 const (
-	// listenerFD is the descriptor at which a mover, or the supervisor of a task that can move, takes the steps of moves.
+	// listenerFD is the descriptor at which a mover takes the steps of moves, and at which the supervisor of a task that
+	// can move is watched.
 	listenerFD = 3
 	// linkFD is the one at which such a supervisor serves links.
 	linkFD = 4

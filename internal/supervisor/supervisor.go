@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
@@ -210,7 +211,7 @@ func mountScratch(t mover.Task) error {
 	return nil
 }
 
-// serve answers movers, and an agent of release 0.6. Stopping waits until that agent's last step has been answered.
+// serve answers movers, and shows agents that the supervisor lives.
 func (s *supervisor) serve() (stop func(), err error) {
 	if s.parent == nil {
 		return func() {}, nil
@@ -220,20 +221,30 @@ func (s *supervisor) serve() (stop func(), err error) {
 		return nil, err
 	}
 	go s.serveLinks(links)
-	steps, err := inheritedListener(listenerFD)
+	watchers, err := inheritedListener(listenerFD)
 	if err != nil {
 		return nil, err
 	}
-	movers := new(dispatcher)
-	movers.movers.complain = func(_ mover.Task, line string) { fmt.Fprintln(os.Stderr, "perch: its mover says:", line) }
 	ctx, cancel := context.WithCancel(context.Background())
-	var serving sync.WaitGroup
-	serving.Go(func() { mover.Serve(ctx, steps, movers) })
-	return func() {
-		movers.awaitIdle(s.Task) // since a Discard that is cancelled would seem to have failed
-		cancel()
-		serving.Wait()
-	}, nil
+	context.AfterFunc(ctx, func() { _ = watchers.Close() })
+	go holdWatchers(ctx, watchers)
+	return cancel, nil
+}
+
+// holdWatchers keeps each connection until its caller hangs up, or ctx ends.
+func holdWatchers(ctx context.Context, listener *net.UnixListener) {
+	for ctx.Err() == nil {
+		conn, err := listener.AcceptUnix()
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // out of descriptors
+			continue
+		}
+		go func() {
+			defer func() { _ = conn.Close() }()
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+			_, _ = conn.Read(make([]byte, 1)) // a watcher sends nothing
+		}()
+	}
 }
 
 func (s *supervisor) root() int {

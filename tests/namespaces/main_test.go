@@ -24,14 +24,21 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/cli"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/net/netns"
+	"perch.example/perch/internal/supervisor"
 	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/tests/internal/binary"
 )
 
-func TestMain(m *testing.M) { os.Exit(binary.Main(m)) }
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == supervisor.Command { // A mover is a copy of the binary that gives it steps.
+		os.Exit(cli.Main())
+	}
+	os.Exit(binary.Main(m))
+}
 
 // hung is how long anything may take before a test gives up on it.
 const hung = time.Minute

@@ -3,6 +3,7 @@ package namespaces
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,7 @@ import (
 	"perch.example/perch/tests/internal/binary"
 )
 
-// newMovableSite runs programs as if its machine had the CRIU mover. The test gives their supervisors the steps.
+// newMovableSite runs programs as if its machine had the CRIU mover. The test gives their movers the steps.
 func newMovableSite(t *testing.T) *site {
 	t.Parallel()
 	need(t)
@@ -25,10 +26,10 @@ func newMovableSite(t *testing.T) *site {
 	return s
 }
 
-// steps returns the supervisor of the site's only task, and that.
+// steps returns a mover like the agent's, and the site's only task.
 func (s *site) steps() (mover.Mover, mover.Task) {
 	t := must(mover.Tasks(s.machines[0].Dir()))[0]
-	return mover.Socket(supervisor.SocketPath(t)), t
+	return must(supervisor.NewMover(t.Dir, s.TempDir(), s.home.ClusterDir(), slog.New(slog.DiscardHandler))), t
 }
 
 // holdCopy begins a checkpoint, which fails before it needs CRIU, and leaves its ending open.
