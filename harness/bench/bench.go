@@ -121,7 +121,9 @@ func (c *coordinator) record(ctx context.Context) (run *history.Run, err error) 
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx) // the first failure, not one of its consequences
 		}
-		c.fail(nil)
+		if c.fail(nil); err == nil {
+			c.say("remove the nodes' files")
+		}
 		err = errors.Join(err, c.fleet.close())
 	}()
 	go func() { c.fail(c.fleet.watch(ctx)) }()
