@@ -88,7 +88,6 @@ None of these was run, unless it says so.
 ## After the work on speed
 
 - An error in `StandbyTree.Release` discards a cgroup that is still frozen, which hangs under cgroup v1. Its one known trigger is gone.
-- Any follower's `Listed` starts a task that awaits the store, so one that lags could start a copy that was given up.
 - The finisher looks its descriptor up afresh after `ppoll`, so it may act on [the next connection with that number](bugs/moved-reader-takes-the-next-connections-data.md).
 - Beside six slow writers, a client waited 3 s on crowded cores. No report of a freeze includes the time that a thread is parked.
 - A drain's check of a task can be a minute old when the task moves.

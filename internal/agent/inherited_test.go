@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -79,5 +80,23 @@ func TestARecoveredSourceStartsAStoppedTaskOnlyIfTheStoreStillListsIt(t *testing
 		if guest.running == isGivenUp || !isGivenUp && r.word(hostA) != wire.Kept {
 			t.Errorf("given up: %v; running: %v", isGivenUp, guest.running)
 		}
+	}
+}
+
+func TestAFollowersWordStartsNoStoppedTask(t *testing.T) {
+	r := newRig(t)
+	r.freezeUntil(wire.StepRestored)
+	r.onlyFollowers = true
+	r.outage(hostA, time.Second, r.now, true)
+	guest := r.hosts[hostA].guests[mover.ID]
+	r.inject(store, hostA, &wire.Hello{Incarnation: 5, Verdict: wire.Listed, Supports: version.Latest, Nonce: 2}) // for an earlier process
+	r.run(time.Second)
+	if guest.running {
+		t.Fatal("it runs on the word of a replica that may lag")
+	}
+	r.onlyFollowers = false
+	r.run(time.Second)
+	if !guest.running {
+		t.Error("it does not run on the leader's word")
 	}
 }

@@ -42,6 +42,8 @@ type rig struct {
 	hosts  map[addr.Locator]*rigHost
 	// lose picks the datagrams that vanish.
 	lose func(from, to addr.Locator, m wire.Message) bool
+	// onlyFollowers has no replica vouch that its verdict is current.
+	onlyFollowers bool
 	// perChunk is how long a chunk of state takes of the one link that they all share, which is busy until linkFree.
 	perChunk time.Duration
 	linkFree time.Time
@@ -133,7 +135,11 @@ func (h link) Send(to addr.Locator, m wire.Message) {
 	r := h.rig
 	switch m = r.carry(to, m); {
 	case m.Type() == wire.TypeHello: // answered at once, and kept out of what tests look at
-		listed := &wire.Hello{Incarnation: m.(*wire.Hello).Incarnation, Verdict: wire.Listed}
+		question := m.(*wire.Hello)
+		listed := &wire.Hello{Incarnation: question.Incarnation, Verdict: wire.Listed, Supports: version.Latest}
+		if !r.onlyFollowers {
+			listed.Nonce = question.Nonce
+		}
 		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(to, h.self, listed) }}, r.now)
 	case r.lose(h.self, to, m):
 	case to >= store:

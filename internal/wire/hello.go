@@ -34,6 +34,9 @@ type Hello struct {
 	Routers  []addr.Locator
 	// Supports, in a reply of a replica or a router, is its release.
 	Supports version.Number
+	// Nonce, in a question, asks for a verdict that reflects every commit before it. Only the leader gives one, and
+	// repeats the Nonce. Any other verdict may be stale. Release 0.7 ignores it.
+	Nonce uint64
 }
 
 // Type implements Message.
@@ -44,7 +47,10 @@ func (m *Hello) code(c *coder) {
 	varint(c, &m.Verdict)
 	u64(c, &m.Revision)
 	list(c, &m.Routers, u64)
-	later(c, func() { u8(c, &m.Supports) })
+	later(c, func() {
+		u8(c, &m.Supports)
+		later(c, func() { u64(c, &m.Nonce) })
+	})
 }
 
 // Fence returns the message that stops an incarnation, by naming a higher one. A successor at the same locator is

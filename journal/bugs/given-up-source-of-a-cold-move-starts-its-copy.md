@@ -6,7 +6,7 @@
 
 **Cause.** A recovered agent aborts its open moves without the store. To abort a cold one is to start the task afresh.
 
-**Fix.** A source notes that the stop has begun. If its next process finds that note, it asks the replicas whether the host is still listed, and starts the task only when one says so. Any other answer is a fence, or none.
+**Fix.** A source notes that the stop has begun. If its next process finds that note, it asks the replicas whether the host is still listed, and starts the task only when [the leader](lagging-follower-starts-a-given-up-copy.md) says so. Any other answer is a fence, or none.
 
 **Not chosen.** To start it anyway after some seconds. A host that was stated to be off is often one that cannot reach the store.
 

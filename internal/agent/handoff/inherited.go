@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -31,15 +32,24 @@ func (k *Keeper) askStore(now time.Time) {
 	if len(k.awaitingStore()) == 0 {
 		return
 	}
+	if k.storeNonce == 0 {
+		k.storeNonce = k.cfg.Rand.Uint64() | 1
+	}
+	question := &wire.Hello{Incarnation: k.cfg.Incarnation, Nonce: k.storeNonce}
 	for _, replica := range k.cfg.Replicas {
-		k.cfg.Sender.Send(replica, &wire.Hello{Incarnation: k.cfg.Incarnation})
+		k.cfg.Sender.Send(replica, question)
+	}
+	if leader := k.reporter.leader; leader != 0 && !slices.Contains(k.cfg.Replicas, leader) { // it was added while the agent was down
+		k.cfg.Sender.Send(leader, question)
 	}
 	k.timers.Set(&k.storeQuestion, now.Add(askStoreEvery))
 }
 
 func (k *Keeper) receiveHello(now time.Time, m *wire.Hello) {
 	isListed := m.Verdict == wire.Listed || m.Verdict == wire.Unheard
-	if !k.storeQuestion.Pending() || m.Old || !isListed || m.Incarnation != k.cfg.Incarnation {
+	// A replica that lags may still list a host that has been given up. Release 0.7 has no better answer than that.
+	isCurrent := m.Nonce != 0 && m.Nonce == k.storeNonce || m.Supports == version.V7
+	if !k.storeQuestion.Pending() || m.Old || !isListed || !isCurrent || m.Incarnation != k.cfg.Incarnation {
 		return
 	}
 	k.timers.Stop(&k.storeQuestion)

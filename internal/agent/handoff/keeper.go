@@ -92,6 +92,7 @@ type Keeper struct {
 	count    *count // nil outside a census
 
 	storeQuestion timer.Timer // pending while a task awaits the store
+	storeNonce    uint64      // of those questions, drawn for the first
 
 	checkpoints map[addr.ID]*checkpoint
 	peerings    peering.Set

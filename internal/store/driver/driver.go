@@ -20,6 +20,7 @@ import (
 type Log interface {
 	Propose(now time.Time, command []byte, done func(now time.Time, result any, err error))
 	ProposeAtOnce(now time.Time, command []byte, done func(now time.Time, result any, err error))
+	Read(now time.Time, done func(now time.Time, err error))
 	Witness(revision uint64)
 	WitnessMembers(n int)
 	Members() []addr.Locator
@@ -295,6 +296,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.absorb(now)
 		l.timers.Run(now)
 		l.endInquiry(now)
+		l.answerQuestions(now)
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
@@ -309,7 +311,7 @@ func (d *Driver) Tick(now time.Time) {
 // Pending reports whether there is work that Tick would do at once.
 func (d *Driver) Pending() bool {
 	l := d.leader
-	return l != nil && (l.affected() || l.flushable() || l.unsent || l.fresh || len(l.inquiry.callers) > 0 && !l.unsure())
+	return l != nil && (l.affected() || l.flushable() || l.unsent || l.fresh || len(l.questions) > 0 || len(l.inquiry.callers) > 0 && !l.unsure())
 }
 
 // Deadline implements wire.Node.

@@ -42,6 +42,8 @@ type roll struct {
 	fencing  map[state.FencedIncarnation]bool
 	forgetAt time.Time
 	releases releases
+	// questions are those whose read has ended.
+	questions []question
 }
 
 // probe runs at each beat of a replica that serves.
@@ -84,7 +86,42 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 		}
 		return
 	}
-	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest}
+	if l := d.leader; l != nil && m.Nonce != 0 && !m.Old {
+		l.answerAfterRead(now, question{from, wire.Hello{Incarnation: m.Incarnation, Nonce: m.Nonce}})
+	}
+	d.answerHello(now, from, m, 0)
+}
+
+// A question is a host's Hello that needs a verdict which is not stale.
+type question struct {
+	from  addr.Locator
+	hello wire.Hello
+}
+
+// answerAfterRead has Tick answer a question once this replica is known to have every commit from before it.
+func (l *leader) answerAfterRead(now time.Time, q question) {
+	l.log.Read(now, func(now time.Time, err error) {
+		if err != nil {
+			return // the host asks again
+		}
+		l.Confirm(now, func(_ time.Time, err error) {
+			if err == nil {
+				l.questions = append(l.questions, q)
+			}
+		})
+	})
+}
+
+func (l *leader) answerQuestions(now time.Time) {
+	for _, q := range l.questions {
+		l.answerHello(now, q.from, &q.hello, q.hello.Nonce)
+	}
+	l.questions = nil
+}
+
+// answerHello says what this replica's state has of the caller. The nonce is zero if that state may be stale.
+func (d *Driver) answerHello(now time.Time, from addr.Locator, m *wire.Hello, nonce uint64) {
+	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest, Nonce: nonce}
 	switch h := d.m.HostAt(from); {
 	case m.Incarnation != 0 && d.m.Rewound() && !d.state.Leading && d.state.Leader != 0:
 		return // so the host asks them all, and the leader hears of it

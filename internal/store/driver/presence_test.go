@@ -8,6 +8,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -233,5 +234,27 @@ func TestNoHostOrRouterTakesAReplicasAddress(t *testing.T) {
 	r.members = r.members[:len(r.members)-1]
 	if o := r.claim("new", replica); o.Status != state.Committed {
 		t.Errorf("once the replica is removed: %+v", o)
+	}
+}
+
+func TestOnlyALeaderWithAMajorityVouchesForAVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*rig)
+		vouches   bool
+	}{
+		"a leader":                  {func(*rig) {}, true},
+		"a leader that is cut off":  {func(r *rig) { r.logErr = replica.ErrNoMajority }, false},
+		"a follower, which may lag": {func(r *rig) { r.SetState(r.now, replica.State{Serving: true, Leader: 9, Term: r.term}) }, false},
+	} {
+		r := newRig(t, 1, 1)
+		r.run(time.Second)
+		h, vouched := r.hosts[0], false
+		r.greeted = func(m wire.Hello) { vouched = vouched || m.Verdict == wire.Listed && m.Nonce == 7 }
+		c.meanwhile(r)
+		r.Receive(r.now, h.locator, &wire.Hello{Incarnation: h.incarnation, Nonce: 7})
+		r.run(time.Second)
+		if vouched != c.vouches {
+			t.Errorf("%s: vouched is %v", name, vouched)
+		}
 	}
 }

@@ -61,6 +61,8 @@ type rig struct {
 	assess func(task addr.ID) (wire.Assessment, bool)
 	// asked, if set, is given each Census.
 	asked func(to addr.Locator, m wire.Census)
+	// greeted, if set, is given each Hello.
+	greeted func(m wire.Hello)
 	// heardGateways is what routers answer to a GatewayQuery.
 	heardGateways []wire.Gateway
 }
@@ -123,6 +125,11 @@ func (r *rig) after(d time.Duration, f func()) {
 	r.events.Set(&timer.Timer{Fire: func(time.Time) { f() }}, r.now.Add(d))
 }
 
+func (r *rig) Read(_ time.Time, done func(time.Time, error)) {
+	err := r.logErr
+	r.after(time.Millisecond, func() { done(r.now, err) })
+}
+
 func (r *rig) Witness(uint64) {}
 
 func (r *rig) WitnessMembers(int) {}
@@ -146,6 +153,9 @@ func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error
 func (r *rig) Send(to addr.Locator, m wire.Message) {
 	if census, ok := m.(*wire.Census); ok && r.asked != nil {
 		r.asked(to, *census)
+	}
+	if hello, ok := m.(*wire.Hello); ok && r.greeted != nil {
+		r.greeted(*hello)
 	}
 	if _, ok := m.(*wire.GatewayQuery); ok {
 		r.after(latency, func() { r.Receive(r.now, to, &wire.Gateways{List: r.heardGateways}) })
