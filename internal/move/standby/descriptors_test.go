@@ -106,3 +106,15 @@ func TestAFrozenSourceHearsOfChangesUntilTheRelease(t *testing.T) {
 	}
 	k.mustMove()
 }
+
+// By then its cgroup is frozen, and so the standby could not be killed after a failure.
+func TestAReleaseBorrowsNoDescriptor(t *testing.T) {
+	k, _ := startContainer(t, 0, compile(t, "contained"), "half-read-line")
+	k.expectKept()
+	k.beforeRelease = func(int) {
+		closeDescriptor(k.arrived.root.pidfd)
+		k.arrived.root.pidfd = -1
+	}
+	k.mustMove()
+	k.expectKept()
+}

@@ -80,7 +80,8 @@ type task struct {
 	// whileStopped comes between the source's stop and the hold on its packets.
 	whileStopped func()
 	abort        bool
-	// tree is the source of the latest move.
+	// tree is the source of the latest move, and arrived is its target.
+	arrived    *StandbyTree
 	tree       *SourceTree
 	lastFreeze time.Duration
 }
@@ -324,7 +325,7 @@ func (k *task) move() error {
 	if err := errors.Join(err, <-received); err != nil {
 		return err
 	}
-	k.lastFreeze = time.Since(began)
+	k.lastFreeze, k.arrived = time.Since(began), standby
 	if k.beforeRelease != nil {
 		k.beforeRelease(standby.PID())
 	}

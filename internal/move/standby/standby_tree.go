@@ -66,6 +66,13 @@ func (e *Engine) Receive(from io.Reader, options TargetOptions) (*StandbyTree, e
 	if err := <-tree.outcome; err != nil {
 		return nil, err
 	}
+	// These steps may fail, so they must not wait for Release. By then the caller has frozen the standbys' cgroup, and
+	// under cgroup v1 a frozen process cannot be killed.
+	for _, t := range tree.all {
+		if err := errors.Join(t.awaitRoom(), t.resumeLines()); err != nil {
+			return nil, errors.Join(err, tree.Discard())
+		}
+	}
 	return tree, nil
 }
 
@@ -273,11 +280,6 @@ func (tree *StandbyTree) PIDs() map[int]int {
 
 // Release lets the standbys run. Exactly one call of Release or Discard must follow Receive.
 func (tree *StandbyTree) Release() error {
-	for _, t := range tree.all {
-		if err := errors.Join(t.awaitRoom(), t.resumeLines()); err != nil {
-			return errors.Join(err, tree.Discard())
-		}
-	}
 	tree.decision <- true
 	return <-tree.outcome
 }

@@ -599,6 +599,11 @@ static void robust_mutex(void) {
 	FOR_EACH_QUESTION {}
 }
 
+static void half_read_line(void) {
+	CHECK(read(open("/proc/meminfo", O_RDONLY), (char[5]){0}, 5) == 5);
+	FOR_EACH_QUESTION {}
+}
+
 static long anonymous_kibibytes(const char *key) {
 	char text[4096] = {0};
 	int fd = open("/proc/self/smaps_rollup", O_RDONLY);
@@ -660,6 +665,7 @@ int main(int argc, char **argv) {
 	for (char *c = argv[1]; *c; c++) *c = *c == '-' ? '_' : *c;
 #define KIND(f) if (!strcmp(argv[1], #f)) f()
 	KIND(thread_ids);
+	KIND(half_read_line);
 	KIND(dropped_privileges);
 	KIND(limits);
 	KIND(priorities);
