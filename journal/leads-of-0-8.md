@@ -87,8 +87,6 @@ None of these was run, unless it says so.
 
 ## After the work on speed
 
-- An error in `StandbyTree.Release` discards a cgroup that is still frozen, which hangs under cgroup v1. Its one known trigger is gone.
-- The finisher looks its descriptor up afresh after `ppoll`, so it may act on [the next connection with that number](bugs/moved-reader-takes-the-next-connections-data.md).
 - Beside six slow writers, a client waited 3 s on crowded cores. No report of a freeze includes the time that a thread is parked.
 - A drain's check of a task can be a minute old when the task moves.
 - `leaveHungTargets` can act twice for one task. No test fails without `liveCopyTime`.

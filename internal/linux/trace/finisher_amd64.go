@@ -11,7 +11,7 @@ import (
 // program. It needs no tracer, since the transfer may wait for ever. The code lies near the end of the vDSO, and stays there. All
 // that it needs is in a frame on the thread's stack, so any number of threads can run it, and it moves with their memory.
 //
-// It waits in ppoll before each call. A signal's handler always ends that, as it would have ended the transfer, whereas
+// It waits in ppoll before most calls. A signal's handler always ends that, as it would have ended the transfer, whereas
 // SA_RESTART would repeat a call that had yet to move a byte. See journal/bugs/stop-cuts-a-transfer-short.md.
 //
 // Threads are in this code when they move between releases, so neither it, its place nor its frame may ever change.

@@ -94,6 +94,28 @@ func TestAStopCutsNoTransferShort(t *testing.T) {
 	}
 }
 
+func TestTheRestOfASendGoesToItsOwnConnection(t *testing.T) {
+	program := compileTransfers(t)
+	for _, name := range []string{"replaced_send", "replaced_write"} {
+		for how, stop := range stops {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				if err := playStops(t, program, name, 2, stop); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestAFinishedTransferEndsAsItsCallWould(t *testing.T) {
+	program := compileTransfers(t)
+	for _, name := range []string{"replaced_recv", "half_shut", "handled_send"} {
+		t.Run(name, func(t *testing.T) {
+			known.Fails(t, "finisher-changes-a-call", playStops(t, program, name, 1, stops["freeze"]))
+		})
+	}
+}
+
 func TestAStopThatGivesUpCutsNoTransferShort(t *testing.T) {
 	program := compileTransfers(t)
 	defer func(patience, grace time.Duration) { stopPatience, runnableGrace = patience, grace }(stopPatience, runnableGrace)

@@ -200,6 +200,9 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	if !t.isOutput && option(unix.SO_RCVLOWAT) > 1 { // Too few bytes may remain to make it ready.
 		r = readiness{}
 	}
+	if t.isOutput && t.sendsAtOnce(tid) {
+		r = readiness{}
+	}
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, timeoutName)
 	if err != nil {
 		return r, false
@@ -216,6 +219,22 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 		return r, isStream && !isUnix && t.isRepeatable // A Unix socket's peek never waits for more.
 	}
 	return r, isStream && (!isUnix || !t.hasControlRoom) // Without that room, the rest would drop any descriptors that come with it.
+}
+
+// sendsAtOnce reports whether the rest of a send must wait in the call itself, which holds its socket as the first call did.
+// ppoll holds only the number, which another thread may close and give to the next connection.
+//
+// A call that has yet to send a byte raises SIGPIPE where the first would have returned its count, so that signal must be harmless.
+// See journal/bugs/finisher-sends-to-the-next-connection.md.
+func (t *transfer) sendsAtOnce(tid int) bool {
+	if hasThreads(tid, 1) {
+		return false
+	}
+	if t.flags&unix.MSG_NOSIGNAL != 0 {
+		return true
+	}
+	var ignored uint64
+	return scanProc(procPath(tid, "status"), "SigIgn", "%x", &ignored) == nil && ignored&(1<<(unix.SIGPIPE-1)) != 0
 }
 
 // describeFile asks no file server.
@@ -254,7 +273,7 @@ func borrowFrom(tid, fd int) (int, error) {
 }
 
 // scanProc reads a field, other than the first, from a file of /proc.
-func scanProc(path, field, format string, into *int) error {
+func scanProc(path, field, format string, into any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err

@@ -185,6 +185,56 @@ static const char *reset(void) {
 	return t.result == ECONNRESET ? 0 : "the error was lost";
 }
 
+static long (*watched_call)(int fd, char *data);
+static volatile int watched_thread;
+
+static long by_watched_call(int fd, char *data) { return watched_thread = syscall(SYS_gettid), watched_call(fd, data); }
+
+// stop_asleep returns once the stops have met a transfer, and its thread sleeps again.
+static void stop_asleep(struct transfer *t) {
+	char path[64], text[512] = "";
+	watched_call = t->call, t->call = by_watched_call;
+	begin_transfer(t);
+	await_stops();
+	sprintf(path, "/proc/self/task/%d/stat", watched_thread);
+	for (int fd; !strstr(text, ") S ") && !t->result; usleep(1000)) read(fd = open(path, O_RDONLY), text, sizeof text - 1), close(fd);
+}
+
+// Another connection gets the transfer's number, and the old one is shut down.
+static const char *replace_connection(struct transfer *t) {
+	int next[2];
+	stop_asleep(t);
+	int number = t->ends[!t->is_input], old = dup(number);
+	if (t->connect(next) || t->is_input && write(next[1], "secret", 6) != 6 || dup2(next[!t->is_input], number) < 0) abort();
+	while (t->is_input && !unread_bytes(number)) usleep(100);
+	shutdown(old, SHUT_RDWR);
+	for (; pthread_tryjoin_np(t->thread, 0); usleep(1000))
+		if (!unread_bytes(next[0]) == t->is_input) break;
+	return !unread_bytes(next[0]) == t->is_input ? "it has used the next connection" : 0;
+}
+
+static const char *replaced_send(void) { return replace_connection(&(struct transfer){"", tcp_pair, by_send}); }
+static const char *replaced_write(void) { return signal(SIGPIPE, SIG_IGN), replace_connection(&(struct transfer){"", unix_pair, by_write}); }
+static const char *replaced_recv(void) { return replace_connection(&(struct transfer){"", unix_pair, by_recv, 1}); }
+
+// ends_soon is for a call that is known to go on waiting.
+static const char *ends_soon(struct transfer *t) { return usleep(200000), t->result ? 0 : "it still waits"; }
+
+static const char *half_shut(void) {
+	struct transfer t = {"", unix_pair, by_write};
+	stop_asleep(&t);
+	shutdown(t.ends[0], SHUT_RD);
+	return ends_soon(&t);
+}
+
+static const char *handled_send(void) {
+	struct transfer t = {"", unix_pair, by_send};
+	sigaction(SIGUSR1, &(struct sigaction){.sa_handler = do_nothing, .sa_flags = SA_RESTART}, 0);
+	stop_asleep(&t);
+	pthread_kill(t.thread, SIGUSR1);
+	return ends_soon(&t);
+}
+
 int main(int argc, char **argv) {
 #define CASE(f) if (!strcmp(argv[1], #f)) return dprintf(1, "%s\n", f() ?: "kept") < 0
 	CASE(blocked);
@@ -194,5 +244,10 @@ int main(int argc, char **argv) {
 	CASE(handled);
 	CASE(cancelled);
 	CASE(reset);
+	CASE(replaced_send);
+	CASE(replaced_write);
+	CASE(replaced_recv);
+	CASE(half_shut);
+	CASE(handled_send);
 	abort();
 }
