@@ -33,8 +33,8 @@ and `TestAnOutsidersHandshakeIsMarkedIfItWasHeldUp` check the parts.
 
 **Cost.** A connection that opens during a freeze or a pause of 0.3 to 0.9 s takes one more round trip. With a client of Linux before 5.6, or if the prompt is lost, it takes a second in all.
 
-**What is left.** The agent does not see a delay on the way out, or in a paused gateway's device. A handshake of over 0.9 s leaves an outside client with no round trip, and so with a timeout of 3 s.
-It also leaves alone the SYN-ACK of a connection that was opening when CRIU moved its task. A loss beyond a gateway just after any of those can still wait for over 2 s (`gateways-death-after-its-pause-waits-3-s`).
+**What is left.** [A gateway now notices its own stall](gateway-takes-a-stalls-backlog-for-new.md). The agent does not see a delay on the way out. A handshake of over 0.9 s leaves an outside client with no round trip, and so with a timeout of 3 s.
+It also leaves alone the SYN-ACK of a connection that was opening when CRIU moved its task. A loss beyond a gateway just after any of those can still wait for over 2 s (`gateways-death-after-its-long-pause-waits-3-s`).
 
 | Reasoned through, and not built | Why |
 |---|---|

@@ -26,4 +26,4 @@ The gateways' mark stays, for a task that has moved or an agent that has restart
 | A gateway marks every copy that could be a first segment | It would still miss what has waited in its device. |
 | Remember only connections that a cookie opened | The timestamp of a SYN-ACK would show that, but Linux adds a secret offset to it. |
 
-**What is left.** The agent forgets a connection when its task moves, when it restarts, and after 65,536 to 131,072 later ones. An unmarked copy that comes after that still opens the connection again (`woken-gateway-repeats-a-request-after-a-restart`).
+**What is left.** The agent forgets a connection when its task moves, when it restarts, and after 65,536 to 131,072 later ones. An unmarked copy that comes after that still opens the connection again. That is the open bug `woken-gateway-repeats-a-request`, and [a later fix](gateway-takes-a-stalls-backlog-for-new.md) has narrowed it.

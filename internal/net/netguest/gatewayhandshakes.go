@@ -73,6 +73,12 @@ func (h *handshakes) note(packet []byte) {
 	}
 }
 
+// isRepeated reports whether a SYN has passed more than once.
+func (h *handshakes) isRepeated(syn segment.Segment) bool {
+	known := h.find(syn.From(), syn.To(), syn.Seq())
+	return known != nil && known.Load()&repeatedBit != 0
+}
+
 // opens reports whether a packet is the first of its connection after the SYN, which a listener would take
 // for a SYN cookie. Linux lets that be numbered up to three bytes late.
 func (h *handshakes) opens(packet []byte) bool {

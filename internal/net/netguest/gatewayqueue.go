@@ -16,6 +16,7 @@ import (
 	"perch.example/perch/internal/mapping/aliases"
 	"perch.example/perch/internal/net/ipv4"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type queue struct {
 	port    *agent.Port
 	watch   *loop.Watch
 	behind  unread
+	stall   stallWatch
+	pulses  timer.Timer
 
 	in      frame
 	out     joiner
@@ -53,7 +56,13 @@ type queue struct {
 // turn is a loop.Turn.
 func (q *queue) turn(now time.Time) (bytes int, more bool) {
 	packets, passed := 0, 0
+	if q.port.Version() >= version.V8 { // An older agent would drop a packet that is marked as late.
+		q.stall.begin(now)
+	}
 	defer func() {
+		for _, held := range q.stall.end(now, &q.gateway.handshakes, more) {
+			q.port.Send(now, held.to, held.payload)
+		}
 		q.gateway.inward.add(packets, passed)
 		q.behind.note(now, more)
 	}()
@@ -90,9 +99,13 @@ func (q *queue) forward(now time.Time, packet []byte) (sent int) {
 		why = DropMissLimit
 	}
 	if why == dropNone {
+		opening, isLate := q.stall.lateOpening(&g.handshakes, packet)
 		why = splitOutside(packet, q.in.offload, wire.Inward, func(payload []byte) {
-			q.port.Send(now, to, payload)
 			sent++
+			if isLate && sent == 1 && q.stall.holds(to, opening, payload) {
+				return
+			}
+			q.port.Send(now, to, payload)
 		})
 	}
 	if why != dropNone {
@@ -165,6 +178,7 @@ func (q *queue) pause() {
 	if q.watch != nil {
 		q.watch.Stop()
 		q.watch = nil
+		q.port.Timers().Stop(&q.pulses)
 	}
 }
 
@@ -172,6 +186,8 @@ func (q *queue) pause() {
 func (q *queue) Resume(now time.Time, done agent.Done) {
 	var err error
 	if q.watch, err = q.gateway.cfg.Watch(q.port.ID(), q.fd, q.turn); err == nil {
+		q.pulses.Fire = q.pulse
+		q.port.Timers().Set(&q.pulses, now.Add(pulseEvery))
 		q.gateway.cfg.Started(q.port.ID())
 	}
 	done(now, err)
