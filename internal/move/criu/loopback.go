@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/net/netrules"
 	"perch.example/perch/internal/net/segment"
+	"perch.example/perch/mover/tcprepair"
 )
 
 // The agents hold only the packets of the task's device. On loopback the kernel would go on passing data between the
@@ -188,12 +189,38 @@ func holdLoopback(ports []uint16) error {
 
 // settleLoneEnds follows a restore, and needs the hold. CRIU has given each lone end its FIN again, and the end would acknowledge
 // that some 40 ms later. It is made to do so now, while the hold drops the packet.
-func settleLoneEnds() error {
+func settleLoneEnds() (loneEnds, error) {
 	_, lone, err := listLoops()
 	if err != nil || len(lone) == 0 {
+		return nil, err
+	}
+	all := loneEnds{}
+	for _, e := range lone {
+		all[[2]netip.AddrPort{e.own, e.peer}] = true
+	}
+	return all, provoke(lone)
+}
+
+// loneEnds has each one's own address and its peer's.
+type loneEnds map[[2]netip.AddrPort]bool
+
+// openWindow does nothing unless a socket is a lone end. CRIU's copy of the FIN advertises 16 bits of the wrong window, which
+// are often zero, and no peer is left to correct that. The socket would then queue its writes, and never draw the reset.
+func (all loneEnds) openWindow(fd int) error {
+	if len(all) == 0 {
+		return nil
+	}
+	end := func(name unix.Sockaddr, _ error) netip.AddrPort { // A socket that lacks either end is no connection.
+		a := sockets.AddressOf(name)
+		return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
+	}
+	if !all[[2]netip.AddrPort{end(unix.Getsockname(fd)), end(unix.Getpeername(fd))}] {
+		return nil
+	}
+	if isTCP, err := speaksTCP(fd); err != nil || !isTCP {
 		return err
 	}
-	return provoke(lone)
+	return tcprepair.OpenWindow(fd)
 }
 
 // releaseLoopback ends the hold, if there is one. Each paired end then repeats its acknowledgement and its window, which the hold may

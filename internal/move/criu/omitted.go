@@ -221,6 +221,9 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	if err := o.steerSharing(tree, ids); err != nil {
 		return err
 	}
+	if err := o.lockFilters(ids); err != nil {
+		return err
+	}
 	if err := o.Databases.translate(ids); err != nil {
 		return err
 	}

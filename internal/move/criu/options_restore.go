@@ -20,6 +20,8 @@ func (o option) String() string { return fmt.Sprintf("option %d of level %d", o.
 // precedesListen reports whether Linux takes an option only from a socket that neither listens nor is connected.
 func (o option) precedesListen() bool { return o.is(unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT) }
 
+func (o option) locksFilter() bool { return o.is(unix.SOL_SOCKET, unix.SO_LOCK_FILTER) }
+
 // readsBackAltered are options that Linux rounds to its own ticks, or goes on changing by itself.
 var readsBackAltered = [][2]int{
 	{unix.SOL_SOCKET, unix.SO_RCVTIMEO}, {unix.SOL_SOCKET, unix.SO_SNDTIMEO}, {unix.SOL_SOCKET, unix.SO_INCOMING_CPU},
@@ -149,8 +151,10 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 	if err := s.completeOwners(pids); err != nil {
 		return fmt.Errorf("restore the owner of a socket or a pipe: %w", err)
 	}
+	var lone loneEnds
 	if len(s.Loopback) > 0 {
-		if err := settleLoneEnds(); err != nil {
+		var err error
+		if lone, err = settleLoneEnds(); err != nil {
 			return fmt.Errorf("restore a closed connection over loopback: %w", err)
 		}
 	}
@@ -158,10 +162,18 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 	bySocket := map[place][]option{}
 	for _, o := range s.Options {
 		at := place{o.Process, o.FD}
-		bySocket[at] = append(bySocket[at], o)
+		if !o.locksFilter() {
+			bySocket[at] = append(bySocket[at], o)
+		}
 	}
-	for at, options := range bySocket {
-		if err := borrow(pids[at.process], at.fd, func(fd int) error { return giveOptions(fd, options) }); err != nil {
+	for at, options := range bySocket { // Every connection has some.
+		err := borrow(pids[at.process], at.fd, func(fd int) error {
+			if err := lone.openWindow(fd); err != nil {
+				return fmt.Errorf("restore a closed connection over loopback: %w", err)
+			}
+			return giveOptions(fd, options)
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -174,6 +186,19 @@ func (s descriptors) completeSockets(pids map[int]int) error {
 		}
 	}
 	return s.completePorts(pids)
+}
+
+// lockFilters follows steerSharing, since a socket with SO_LOCK_FILTER takes no program that steers its port.
+func (s descriptors) lockFilters(pids map[int]int) error {
+	for _, o := range s.Options {
+		if !o.locksFilter() {
+			continue
+		}
+		if err := borrow(pids[o.Process], o.FD, func(fd int) error { return giveOptions(fd, []option{o}) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rehearseOptions fails if a running task's socket has an option that a restore could not give back. It tries them on a new

@@ -48,7 +48,10 @@ func carryOptions(from, to int) (found descriptors, err error) {
 	if err := found.completeListeners(pids); err != nil {
 		return found, err
 	}
-	return found, found.completeSockets(pids)
+	if err := found.completeSockets(pids); err != nil {
+		return found, err
+	}
+	return found, found.lockFilters(pids)
 }
 
 // Each option is set on a new socket, which then enters a state. Another in that state must take all that it has.
