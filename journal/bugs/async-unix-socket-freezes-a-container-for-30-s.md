@@ -8,6 +8,6 @@
 
 **Fix.** That commit was undone. Any other error at that point of `Release` would still hang.
 
-**Cost.** A Unix socket's writer loses its `SIGIO` again.
+**Cost.** A Unix socket's writer lost its `SIGIO` again, until [a later fix](move-loses-a-unix-writers-sigio.md).
 
 **Test.** `async-unix-socket-freezes-a-container-for-30-s`.

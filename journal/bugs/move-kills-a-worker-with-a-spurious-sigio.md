@@ -8,6 +8,6 @@
 
 **Fix.** That commit was undone.
 
-**Cost.** A Unix socket's writer loses its `SIGIO` again.
+**Cost.** A Unix socket's writer lost its `SIGIO` again, until [a later fix](move-loses-a-unix-writers-sigio.md).
 
 **Test.** `move-kills-a-worker-with-a-spurious-sigio`.

@@ -45,6 +45,24 @@ func (f File) UnixMessages() (all []Message, _ error) {
 	return all, f.err
 }
 
+// UnixSizes is UnixMessages for a caller that needs only their sizes.
+func (f File) UnixSizes() (all []int, _ error) {
+	for _, at := range f.list(f.read(f.private(), socketState), receiveQueue, bufferNext) {
+		all = append(all, int(f.read(at, bufferSize)))
+	}
+	return all, f.err
+}
+
+var waitFlags, charged = memberOf("socket", "wq.flags"), memberOf("sock", "sk_wmem_alloc")
+
+// AwaitsRoom reports whether a Unix socket with O_ASYNC has turned a writer away, and so will signal its owner once enough has been read.
+func (f File) AwaitsRoom() (bool, error) {
+	const hadNoRoom = 1 << 0 // This is SOCKWQ_ASYNC_NOSPACE.
+	flags := f.read(f.private(), waitFlags)
+	hasSent := f.read(f.read(f.private(), socketState), charged) > 1 // The count starts at one.
+	return flags&hadNoRoom != 0 && hasSent, f.err
+}
+
 // Datagrams returns those of a UDP socket that nothing can send to.
 func (f File) Datagrams() (all []Message, _ error) {
 	socket := f.read(f.private(), socketState)

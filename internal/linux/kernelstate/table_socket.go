@@ -12,7 +12,7 @@ var socketTable = table{
 		derived("sk", "sk ops", "The protocol says which structure this is.", protocolState),
 		derived("flags", "flags", "Kernels number them differently. Some note that a caller has had to wait for room or data.", socketFlags),
 		derived("connected", "state", "SS_CONNECTING lasts until the next call of connect, which a program need not make.", socketConnected),
-		ignored("wq.flags", "They note that a caller has had to wait for room or data. The release of a connection with O_ASYNC sets them again."),
+		ignored("wq.flags", "They note that a caller has had to wait for room or data. A TCP connection or a Unix socket with O_ASYNC is given that note again."),
 		presence("wq.fasync_list", "It is there for O_ASYNC. The file has the owner."),
 		ignored("file", aMember),
 	},

@@ -30,7 +30,10 @@ type descriptors struct {
 	Spent    []spentSet   `json:"spent,omitempty"`
 	// Async are the TCP connections with O_ASYNC and data to send. A target of 0.7 passes over them.
 	Async []heldFD `json:"async,omitempty"`
-	// Owners and Sharing are passed over by such a target too.
+	// Writers are the Unix sockets whose owners wait for SIGIO to write.
+	// They, Streams, Owners and Sharing are passed over by such a target too.
+	Writers []heldFD        `json:"writers,omitempty"`
+	Streams []writtenStream `json:"streams,omitempty"`
 	Owners  []ownedFD       `json:"owners,omitempty"`
 	Sharing []sharingSocket `json:"sharing,omitempty"`
 	// Ports are those of the TCP sockets that CRIU restores.
@@ -249,6 +252,9 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 					return err
 				}
 				if err := found.addSharing(d, fd); err != nil {
+					return err
+				}
+				if err := found.addWrites(d, fd); err != nil {
 					return err
 				}
 				return found.add(fd, d.process.ownID, d.number)

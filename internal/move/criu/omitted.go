@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"perch.example/perch/internal/linux/rlimit"
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -94,6 +95,9 @@ func (o *omitted) during(restore func() error, images Images, source sourceClock
 		return err
 	}
 	if err := o.withholdPorts(images); err != nil {
+		return err
+	}
+	if err := o.partWrites(images); err != nil {
 		return err
 	}
 	for _, c := range o.Code {
@@ -242,6 +246,11 @@ func (o omitted) give(tree Tree, lacking map[int][]reopening) error {
 	for _, h := range o.Async {
 		if err := h.in(ids).borrow(tcprepair.AwaitRoom); err != nil {
 			return fmt.Errorf("restore a connection with O_ASYNC: %w", err)
+		}
+	}
+	for _, h := range o.Writers {
+		if err := h.in(ids).borrow(sockets.TurnWriterAway); err != nil {
+			return fmt.Errorf("restore a Unix socket with O_ASYNC: %w", err)
 		}
 	}
 	if len(o.Ghosts)+len(o.Files) > 0 {

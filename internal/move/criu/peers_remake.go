@@ -221,7 +221,7 @@ func (r *remaker) remakeBatch(batch []*unixConnection, beside int) error {
 	}
 	var replacements []replacement
 	for _, c := range batch {
-		if err := c.takeOver(); err != nil {
+		if err := c.takeOver(r.view); err != nil {
 			return err
 		}
 		for _, s := range c.openSides() {
@@ -359,13 +359,22 @@ func hasWaiting(listener int) (bool, error) {
 }
 
 // takeOver gives the new sockets all that the old ones have.
-func (c *unixConnection) takeOver() error {
+func (c *unixConnection) takeOver(view *hiddenView) error {
 	for _, s := range c.openSides() {
 		sender := c.client.made
 		if s == &c.client {
 			sender = c.server.made
 		}
-		if err := s.old.borrow(func(old int) error { return takeQueue(old, sender) }); err != nil {
+		err := s.old.borrow(func(old int) (err error) {
+			var writes []int
+			if !c.waits { // The view lacks the caller's own descriptors.
+				if writes, err = unreadWrites(view, s.old.descriptor, old); err != nil {
+					return err
+				}
+			}
+			return takeQueue(old, sender, writes)
+		})
+		if err != nil {
 			return err
 		}
 	}

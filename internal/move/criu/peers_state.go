@@ -15,8 +15,8 @@ import (
 
 // This file moves what a restored Unix socket has to the one that replaces it.
 
-// takeQueue has a new socket send what an old one has to read.
-func takeQueue(old, sender int) error {
+// takeQueue has a new socket send what an old one has to read. Only a stream has the sizes of its writes.
+func takeQueue(old, sender int, writes []int) error {
 	const plenty = 1 << 29
 	unread, err := unix.IoctlGetInt(old, unix.SIOCINQ)
 	if unread > 0 {
@@ -27,8 +27,11 @@ func takeQueue(old, sender int) error {
 		n, _, err := unix.Recvfrom(old, data[:unread], unix.MSG_DONTWAIT)
 		if err != nil {
 			return os.NewSyscallError("recvfrom", err)
-		} else if sent, err := unix.SendmsgN(sender, data[:n], nil, nil, unix.MSG_DONTWAIT); sent < n {
-			return errors.Join(errors.New("its unread data does not fit"), err)
+		}
+		for _, part := range cutAsWritten(data[:n], unread-n, writes) {
+			if sent, err := unix.SendmsgN(sender, part, nil, nil, unix.MSG_DONTWAIT); sent < len(part) {
+				return errors.Join(errors.New("its unread data does not fit"), err)
+			}
 		}
 	}
 	return err

@@ -73,6 +73,9 @@ func (k *descriptorReceiver) watch(t *Standby) error {
 	if err := giveSignalOwners(t, m.Descriptors); err != nil {
 		return err
 	}
+	if err := turnWritersAway(t, m.Descriptors); err != nil {
+		return err
+	}
 	for _, fd := range m.Guests {
 		t.stub.add(unix.SYS_CLOSE, uint64(fd))
 	}

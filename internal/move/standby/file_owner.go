@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // An ownerRecord says who gets a file's SIGIO and SIGURG. nginx's first process gets those of its workers' channels.
@@ -45,6 +47,23 @@ func giveSignalOwners(t *Standby, all []descriptor) error {
 		}
 		if _, err := t.stub.call(t.threadLike(d.Opener), unix.SYS_FCNTL, uint64(d.FD), unix.F_SETOWN_EX, t.stub.place(bytesOf(&d.SignalOwner))); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// turnWritersAway follows every process's fills too, since only a Unix socket with data in its peer's queue can lack room.
+func turnWritersAway(t *Standby, all []descriptor) error {
+	for i := range all {
+		d := &all[i]
+		if u, isUnix := d.File.(*unixSocket); !isUnix || !u.AwaitsRoom {
+			continue
+		}
+		if err := t.stub.run(t.pid); err != nil {
+			return err
+		}
+		if err := borrow(t.pidfd, d.FD, sockets.TurnWriterAway); err != nil {
+			return refuse("descriptor %d is a Unix socket with O_ASYNC: %v", d.FD, err)
 		}
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // This file reads a Unix socket. file_unix_make.go makes it, and file_unix_node.go has its name in the file system.
@@ -31,6 +33,8 @@ type unixSocket struct {
 	Shutdown     uint64
 	// IsReset says that its peer was closed with unread data, and that the program has yet to hear of that.
 	IsReset bool
+	// AwaitsRoom says that its owner waits for SIGIO to write. Release 0.7 passes over it.
+	AwaitsRoom bool
 	// SendBuffer is zero unless the program has chosen it.
 	SendBuffer uint64
 	Options    []socketOption
@@ -95,10 +99,21 @@ func (u *unixSocket) read(s *Source, r *fileRecord) error {
 	if err := borrow(s.pidfd, r.fd(), func(own int) error { return u.ask(s, own) }); err != nil {
 		return err
 	}
+	if err := u.readWriter(s, r); err != nil {
+		return err
+	}
 	if socket.Queued == 0 {
 		return nil
 	}
 	return u.readQueue(s, r)
+}
+
+func (u *unixSocket) readWriter(s *Source, r *fileRecord) error {
+	may, err := sockets.MayAwaitSignal(s.pid, int(r.Flags))
+	if may {
+		u.AwaitsRoom, err = s.fileAt(r).AwaitsRoom()
+	}
+	return err
 }
 
 // ask reads what takes a copy of the descriptor.
