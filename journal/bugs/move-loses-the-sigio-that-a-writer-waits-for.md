@@ -10,4 +10,4 @@
 
 **Tests.** `TestARestoredWriterHearsOfRoom`, and the script under both engines.
 
-**Cost.** A writer that was not waiting may get one `SIGIO` too many. A Unix socket's flag is still lost, and [an attempt to carry it failed](move-loses-a-unix-writers-sigio.md).
+**Cost.** A writer that was not waiting may get one `SIGIO` too many. A Unix socket [was fixed later](move-loses-a-unix-writers-sigio.md).

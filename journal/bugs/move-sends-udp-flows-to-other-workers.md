@@ -23,6 +23,7 @@ It believes a set only if the program then repeats the kernel's choice for 24 fl
 
 **A fault of the first fix.** It bound connected sockets before the others, so the copy's group had one more socket than the source's. A server with a connected socket for each client then lost its standby.
 A standby now binds those last (`TestEachDescriptorIsCarriedOrRefused/connected-udp-ports`).
+CRIU bound them first too (`move-sends-udp-flows-beside-a-connected-socket-to-other-workers`). Its images now withhold both their ports, and the mover binds and connects them last.
 
 **Cost.**
 
@@ -33,9 +34,9 @@ A standby now binds those last (`TestEachDescriptorIsCarriedOrRefused/connected-
 **What is left.** Flows still change workers in these cases, which the manual lists:
 
 - The source's kernel has another hash, or does not let BPF find its functions. Only 7.3 was tried.
-- The group has a connected socket, and CRIU carries the task or the kernel keeps that socket in the group. CRIU binds it before the others.
-- Its sockets are in several containers.
+- The kernel keeps a connected socket in the group. Its numbers then change with every client.
+- Its sockets are in several containers, each of which is restored by itself. Left to try: bind and steer once all have been restored.
 - The cluster's version is 0.7, whose hosts would refuse a group that has the program.
 
-**Tests.** `TestTheProgramFollowsItsGroup`, `TestAGroupInAnotherNamespaceRepeatsTheChoices`, `TestEachDescriptorIsCarriedOrRefused/shared-udp-ports`, `TestWhatAMoveHasReplacedMovesAgain/shared_udp_ports`, and both scripts.
-`move-sends-udp-flows-beside-a-connected-socket-to-other-workers` is expected to fail.
+**Tests.** `TestTheProgramFollowsItsGroup`, `TestAGroupInAnotherNamespaceRepeatsTheChoices`, `TestEachDescriptorIsCarriedOrRefused/shared-udp-ports`, `TestWhatAMoveHasReplacedMovesAgain/shared_udp_ports`, `holds-datagram-sockets-through-criu`, and the three scripts above.
+`move-sends-udp-flows-of-two-containers-to-other-workers` is expected to fail.

@@ -21,9 +21,12 @@ The first try ended with nothing at the path. Two steps of the abort took any so
 
 **A wrong guess.** The script then still failed in 12 of 32 crowded runs, which was put down to a race in the removal. A watch on the directory showed no removal. The service had come too late and failed to bind, and the script had found the word "bound" in its traceback. It now calls that a failed set-up.
 
+A datagram socket is now marked in the same way, if nothing in the task is connected to it and it has no unread message (`restore-displaces-a-datagram-socket`).
+
 **Cost.** Two more passes over CRIU's image of files, for a task with such a listener.
 
-**What is left.** CRIU still frees the path of a datagram socket, whose queue it would not restore if that were external, and of a listener that is renamed, has a relative name, or has a client waiting.
+**What is left.** CRIU still frees the path of any other datagram socket, and of a listener that is renamed, has a relative name, or has a client waiting.
+CRIU's source shows why the mark cannot serve a socket with a client or a queue: it refuses to connect to an external socket, and restores no queue for one. Left to try: have CRIU restore those without a name, and bind them afterwards.
 A service that replaces an unused file within the microseconds between the target's look and its removal is displaced too.
 
-**Tests.** The script. `restore-displaces-a-datagram-socket` is expected to fail.
+**Tests.** Both scripts, and `holds-datagram-sockets-through-criu`. `restore-displaces-a-datagram-socket-with-a-client` is expected to fail.

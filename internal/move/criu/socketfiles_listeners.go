@@ -14,7 +14,7 @@ import (
 )
 
 // A service of the target's may bind a path after a claim has found it free, and CRIU would remove that socket too. But it removes
-// nothing for one that its image calls external, and otherwise restores such a listener as usual. Its bind then fails if the path has
+// nothing for one that its image calls external, and otherwise restores such a listener as usual, as it does an idle datagram socket. Its bind then fails if the path has
 // been taken, and the move aborts.
 
 const unixEstablished, unixListening, unixExternal = 1, 10, 1 // TCP_ESTABLISHED, TCP_LISTEN, and CRIU's USK_EXTERN
@@ -45,7 +45,7 @@ func (c *claim) guardListeners(tree Tree, files []socketFile, images Images) err
 		u := e.GetUsk()
 		switch {
 		case !guarded[unix.ByteSliceToString(u.GetName())]:
-		case u.GetState() == unixListening:
+		case u.GetState() == unixListening || u.GetType() == unix.SOCK_DGRAM:
 			*u.Uflags |= unixExternal
 		default: // It is an accepted connection, whose name CRIU uses for nothing else.
 			u.Name, u.NameDir, u.Deleted, u.FilePerms = []byte{}, nil, nil, nil
@@ -55,7 +55,8 @@ func (c *claim) guardListeners(tree Tree, files []socketFile, images Images) err
 }
 
 // plainListeners returns the names that only one listener and its accepted connections have. CRIU would not connect a waiting client
-// to an external listener, so it leaves out those that have one.
+// to an external listener, so it leaves out those that have one. A datagram socket counts as a listener if it is connected to
+// nothing, nothing in the tree is connected to it, and it has no unread message, which CRIU would drop.
 func plainListeners(images Images) (map[string]bool, error) {
 	entries, err := readAllEntries[fdinfo.FileEntry](images.path("files.img"))
 	if err != nil {
@@ -69,11 +70,16 @@ func plainListeners(images Images) (map[string]bool, error) {
 			bound[unix.ByteSliceToString(u.GetName())]++
 		}
 	}
+	hasUnread, err := readersOfQueues(images)
+	if err != nil {
+		return nil, err
+	}
 	plain := map[string]bool{}
 	for _, e := range entries {
 		u := e.GetUsk()
 		name := unix.ByteSliceToString(u.GetName())
-		if u.GetState() == unixListening && !u.GetDeleted() && !isPeer[u.GetIno()] && bound[name] == 1 {
+		isIdle := u.GetType() == unix.SOCK_DGRAM && u.GetPeer() == 0 && u.GetUflags() == 0 && !hasUnread[u.GetId()]
+		if (u.GetState() == unixListening || isIdle) && !u.GetDeleted() && !isPeer[u.GetIno()] && bound[name] == 1 {
 			plain[name] = true
 		}
 	}

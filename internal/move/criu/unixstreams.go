@@ -86,6 +86,9 @@ func cutAsWritten(data []byte, more int, writes []int) (parts [][]byte) {
 	return parts
 }
 
+// queuesName is CRIU's image of Unix sockets' unread data. It exists only if there is some.
+const queuesName = "sk-queues.img"
+
 // A queuedPacket is an entry of CRIU's image of queues, with the data that follows it there.
 type queuedPacket struct {
 	entry *skpacket.SkPacketEntry
@@ -115,6 +118,23 @@ func parseQueues(image []byte) (all []queuedPacket, _ error) {
 	return all, nil
 }
 
+// readersOfQueues returns CRIU's ids for the sockets that have unread data.
+func readersOfQueues(images Images) (map[uint32]bool, error) {
+	image, err := os.ReadFile(images.path(queuesName))
+	if gone(err) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	packets, err := parseQueues(image)
+	readers := map[uint32]bool{}
+	for _, p := range packets {
+		readers[p.entry.GetIdFor()] = true
+	}
+	return readers, err
+}
+
 // partWrites gives each write an entry of its own in CRIU's image, so that CRIU sends it by itself.
 func (s descriptors) partWrites(images Images) error {
 	if len(s.Streams) == 0 {
@@ -133,7 +153,7 @@ func (s descriptors) partWrites(images Images) error {
 			byID[socket.GetId()] = byInode[socket.GetIno()]
 		}
 	}
-	path := images.path("sk-queues.img")
+	path := images.path(queuesName)
 	image, err := os.ReadFile(path)
 	if err != nil {
 		return err
