@@ -17,7 +17,13 @@
 
 **Cost.** In the freeze, the time to drop those names, and to write back what others on the target have cached for that mount. They then look their names up again.
 
-**What is left.** A file that another process on the target holds open keeps its name in use, and so its old attributes, until its cache's timeout or the task's own `open`.
+**Files that are open on the target.** Their names are in use, and so outlived that first fix with their old attributes.
 
-**Test.** `TestATargetForgetsWhatItHasCachedOfAShare`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test was not played again.
-`TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Search `/proc` for other processes' descriptors and mappings | It takes hundreds of milliseconds on a busy machine, and would have to be in the freeze. Not built. |
+| **Read the kernel's cache of names below the share, just after the unused ones have been dropped** | Chosen. What is left there is exactly what is in use. `inodes.CachedNames` lists it, and the target asks the server about each with `AT_STATX_FORCE_SYNC`. |
+
+That adds a round trip to the freeze for each 16 such files, and nothing if there are none. A target that cannot read its kernel's structures behaves as before.
+
+**Tests.** `TestATargetForgetsWhatItHasCachedOfAShare` and `TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test was not played again.

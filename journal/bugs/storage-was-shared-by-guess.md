@@ -40,7 +40,7 @@ A lock on the region's directory would do, but opening that is heard by a task t
 
 My first plan took a missing lock for a proof of difference. It is not: the source may have just died, and the target would then copy a shared directory onto itself. Clocks, counters and a key with a timeout each gave only a likelihood.
 So equal boot id, inode and time of birth without the lock is a doubt. A directory that was made after the snapshot has another birth, and is copied.
-One gap remains: overlapping paths under one kernel are noticed only while the source lives. Clones with the same layout look exactly like that.
+Overlapping paths under one kernel were at first noticed [only while the source lived](shared-directory-copied-into-itself.md).
 
 ## Podman
 

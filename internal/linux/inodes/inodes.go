@@ -2,7 +2,8 @@
 // exact answer. A search of /proc costs time for every process of the machine, and misses a mapping that moves meanwhile.
 //
 // [Of] gives the counts of one file. [HeldBy] gives some processes' part in them, and so tells whether another has any.
-// [DebtsOf] and [DebtsIn] give what the kernel still owes an open file. All need CAP_BPF, CAP_PERFMON and a kernel with BTF.
+// [DebtsOf] and [DebtsIn] give what the kernel still owes an open file, and [CachedNames] what it remembers of a directory.
+// All need CAP_BPF, CAP_PERFMON and a kernel with BTF.
 package inodes
 
 import (
@@ -36,7 +37,7 @@ func (w Writers) Any() bool { return w.Opens > 0 || w.Mappings > 0 }
 
 // An answer is the context of the counting program. The caller fills in FD, and the program the rest.
 type answer struct {
-	FD                 uint64
+	FD, File           uint64
 	Inode, DataInode   uint64
 	System, DataSystem uint64
 	Opens, Mappings    uint64
@@ -63,6 +64,7 @@ var loadCounter = sync.OnceValues(func() (counter, error) {
 	b.Read(word, asm.R0, "task_struct", "files.fdt.fd")
 	b.Add(asm.LoadMem(asm.R1, context, int16(unsafe.Offsetof(a.FD)), asm.DWord), asm.Mul.Imm(asm.R1, 8), asm.Add.Reg(asm.R3, asm.R1))
 	b.Copy(word, peek.Field{Size: 8})
+	b.Add(asm.StoreMem(context, int16(unsafe.Offsetof(a.File)), asm.R3, asm.DWord))
 	b.Read(word, asm.R3, "file", "f_inode")
 	b.Add(asm.Mov.Reg(inode, asm.R3), asm.StoreMem(context, int16(unsafe.Offsetof(a.Inode)), inode, asm.DWord))
 	tell(unsafe.Offsetof(a.Opens), "i_writecount")

@@ -13,26 +13,26 @@ import (
 )
 
 // The source's lock is what shows the target that both have one kernel, and it ends with the source's mover.
-func TestATargetLeavesAnOverlappingDirectoryAloneThoughTheSourceHasDied(t *testing.T) {
+func TestATargetLeavesAReplacedDirectoryAloneThoughTheSourceHasDied(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	disk := fill(t, t.TempDir(), "data/db", "rows", "data/sub/", "")
 	a, b := pair(t, Tree{Kind: Bind})
-	mount(t, disk+"/data", a.dir, "", unix.MS_BIND, "")
-	mount(t, disk+"/data/sub", b.dir, "", unix.MS_BIND, "")
+	fill(t, a.dir, "db", "rows")
+	mount(t, filepath.Dir(a.dir), filepath.Dir(b.dir), "", unix.MS_BIND, "")
 	m := begin(a, b)
 	must(t, m.send(false), m.sender.kernel.close())
+	must(t, os.Rename(a.dir, a.dir+".old"), os.Mkdir(a.dir, 0o755))
 	var symptom error
 	if m.receiver.Receive(t.Context(), bytes.NewReader(m.stream), false) == nil {
-		written, err := os.ReadDir(disk + "/data/sub")
+		written, err := os.ReadDir(a.dir)
 		must(t, err)
 		if len(written) > 0 {
-			symptom = errors.New("the target has put " + written[0].Name() + " among the task's own files")
+			symptom = errors.New("the target has put " + written[0].Name() + " in the task's new directory")
 		}
 	}
 	m.abort(t)
-	if _, err := os.Stat(disk + "/data/db"); err != nil {
+	if _, err := os.Stat(a.dir + ".old/db"); err != nil {
 		t.Error(err)
 	}
 	known.Fails(t, "shared-directory-copied-into-itself", symptom)

@@ -113,14 +113,15 @@ func (r *Receiver) judge(ctx context.Context, p *place) error {
 		p.mayAsk = exists
 	case oneNumber && boot == p.proof.Boot && top.born.Nano() == p.proof.Born: // or the source has just ended, and its mark with it
 		p.doubt = obstacle("reboot one of them", "the hosts seem to be clones of one running machine, so the target cannot prove whether its %s is the source's", p.given)
-	case oneKernel:
-		return r.judgeOverlap(p, top)
+	case boot == p.proof.Boot: // A source that has just died has no mark, and its files must still be spared.
+		return r.judgeOverlap(p, top, oneKernel)
 	}
 	return nil
 }
 
-// judgeOverlap doubts a place that one kernel shows to lie in the source's region, or around it. top is the nearest file.
-func (r *Receiver) judgeOverlap(p *place, top status) error {
+// judgeOverlap doubts a place that lies in the source's region, or around it, if both hosts have one boot id. top is the nearest
+// file. Clones have all their paths at equal locations, so an equal location counts only if the hosts certainly have one kernel.
+func (r *Receiver) judgeOverlap(p *place, top status, oneKernel bool) error {
 	if p.proof.Inner == "" {
 		return nil
 	}
@@ -129,9 +130,10 @@ func (r *Receiver) judgeOverlap(p *place, top status) error {
 		return err
 	}
 	ours, theirs := locate(mounts.of(top), p.path), location{system{p.proof.Major, p.proof.Minor}, p.proof.Inner}
-	if ours == theirs {
+	switch {
+	case ours == theirs && oneKernel:
 		p.doubt = obstacle(remedyRetry, "the hosts share %s, and it was replaced during the move", p.given)
-	} else if !p.flags.has(flagPartial) && (ours.within(theirs) || theirs.within(ours)) {
+	case ours != theirs && !p.flags.has(flagPartial) && (ours.within(theirs) || theirs.within(ours)):
 		p.doubt = obstacle(remedyMount, "one host's %s lies inside the other's", p.given)
 	}
 	return nil

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/tests/known"
 )
 
 // mountShare shows a directory as a network file system would, with its own device and caches.
@@ -77,6 +75,8 @@ func TestStorageIsSharedOrChangedOnlyByProof(t *testing.T) {
 		"a share of the parent":           {bind, "local data", "share .", nil, "cannot prove"},
 		"one kernel, a subdirectory":      {bind, "local data", "local data/sub", nil, "inside the other's"},
 		"one kernel, the parent":          {bind, "local data", "local .", nil, "inside the other's"},
+		"a subdirectory, a dead source":   {bind, "local data", "local data/sub", asClone, "inside the other's"},
+		"the parent, a dead source":       {bind, "local data", "local .", asClone, "inside the other's"},
 		"a read-only share":               {bind, "local data", "read-only data", nil, "cannot prove"},
 		"only the target's is read-only":  {bind, "share data", "read-only data", nil, "has it read-only"},
 		"a reader of a read-only share":   {readOnly, "local data", "read-only data", nil, ""},
@@ -200,26 +200,25 @@ func TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	server := fill(t, t.TempDir(), "log", "1")
+	const name = "logs/a-name-that-is-too-long-to-lie-within-its-entry-of-the-cache"
+	server := fill(t, t.TempDir(), name, "1")
 	a, b := pair(t, Tree{Kind: Bind})
 	mountShare(t, server, a.dir, "")
 	mountShare(t, server, b.dir, ",attr_timeout=600,entry_timeout=600")
 	m := begin(a, b)
 	must(t, m.step(false))
-	held, err := os.Open(b.dir + "/log")
+	held, err := os.Open(filepath.Join(b.dir, name))
 	must(t, err)
 	defer held.Close()
 	_, err = held.Stat()
 	must(t, err)
-	shell(t, a.dir, "printf 2345 >>log")
+	shell(t, a.dir, "printf 2345 >>"+name)
 	must(t, m.step(true))
-	seen, err := os.Stat(b.dir + "/log")
+	seen, err := os.Stat(filepath.Join(b.dir, name))
 	must(t, err)
-	var symptom error
 	if seen.Size() != 5 {
-		symptom = fmt.Errorf("its size is %d at the target", seen.Size())
+		t.Errorf("its size is %d at the target", seen.Size())
 	}
-	known.Fails(t, "moved-task-reads-the-targets-stale-cache-of-nfs", symptom)
 	m.commit(t)
 }
 

@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/inodes"
 )
 
 // writeBack sends what this machine has cached for remote storage to its server. A move copies none of those files, so the
@@ -41,9 +45,9 @@ func syncSystemOf(path string) error {
 // forgetCached makes the target's view of each share as new as the source's, once that has written back for the last time. A task
 // has always seen its own writes, but this machine may remember a name or a size from before them.
 func (r *Receiver) forgetCached() error {
-	done := map[string]bool{}
+	done, inUse := map[string]bool{}, map[string]status{}
 	for _, p := range r.places {
-		if !r.final || !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) {
+		if !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) {
 			continue
 		}
 		mounts, err := r.mounts()
@@ -61,16 +65,40 @@ func (r *Receiver) forgetCached() error {
 		if !cachesByTime(mount.FSType) {
 			continue
 		}
+		if !r.final {
+			inodes.LoadNames()
+			return nil
+		}
 		if !done[mount.Mountpoint] {
 			if err := dropNames(mount.Mountpoint); err != nil {
 				return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
 			}
 			done[mount.Mountpoint] = true
 		}
-		// The place's own name is in use, and so has stayed. A server that refuses root leaves just its times stale.
-		_ = unix.Statx(unix.AT_FDCWD, p.path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		// The names that have stayed are in use: the place's own, and those of the files that other processes have open.
+		names, _ := inodes.CachedNames(p.path) // On a kernel that cannot list them, they stay stale until the cache's timeout.
+		for _, name := range append(names, ".") {
+			inUse[filepath.Join(p.path, name)] = top
+		}
 	}
+	refresh(inUse)
 	return nil
+}
+
+// refresh asks the server for the attributes of some paths. Each comes with a directory as whose owner it may be reached.
+func refresh(paths map[string]status) {
+	const atOnce = 16 // Each costs a round trip in the freeze.
+	var jobs errgroup.Group
+	jobs.SetLimit(atOnce)
+	for path, dir := range paths {
+		jobs.Go(func() error {
+			return withRights(dir, func() error {
+				const flags = unix.AT_STATX_FORCE_SYNC | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
+				return unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+			})
+		})
+	}
+	_ = jobs.Wait() // A file may have been removed, or be another user's.
 }
 
 // cachesByTime is true of the file systems that believe their caches for a while, without asking a server.
