@@ -1,12 +1,25 @@
-# After a live move, `tail -F` repeats its log, and `find` gives up
+# After a live move, `tail -F` repeated its log, and `find` gave up
 
-**Found by** an independent test of moves.
+**Found by** an independent test of moves. Those two are fixed, and the bug is open for other programs.
 
-**How it shows.** `tail -F` ships a whole log again. A `find` that was seven directories down stops with an error, after 2,000 of 4,000 files.
+**How it showed.** `tail -F` shipped a whole log again. A `find` that was seven directories down stopped with an error, after 2,000 of 4,000 files.
 
-**Cause.** Both remember a file's device and inode numbers, and a copy has others.
+**Cause.** Both remember a file's device and inode numbers, and a copy has others. [file-identity.md](../file-identity.md) has the four attempts to keep the numbers: a loop device, `inode_goal`, an overlay and FUSE.
+Each loses the device's number, parts a task's locks from its host's, or adds a way to lose data.
 
-**Still open, as `files-get-new-inode-numbers`.** [file-identity.md](../file-identity.md) has the four attempts to keep the numbers: a loop device, `inode_goal`, an overlay and FUSE.
-Each loses the device's number, parts a task's locks from its host's, or adds a way to lose data. SQLite's cure does not carry over. It rests on a structure that can be verified against a descriptor, and each program has its own.
+| Program | Fix | Why not the other |
+|---|---|---|
+| GNU `tail` | The target writes the copy's numbers into its record. The source believes a record only if it has the numbers, the type and the descriptor of an open file. | A refusal would also stop `tail -f`, which has the same record and is not harmed. |
+| `find`, `du`, `rm -r` and other users of gnulib's `fts` | The move is refused while the heap has an entry of that library for an open directory. The obstacle counts as passing. | The numbers are also the keys of its table of cycles, and most are of directories that are not open. |
 
-**Tests.** The scripts `move-makes-tail-repeat-a-log` and `move-cuts-a-walk-of-a-tree-short` are expected to fail.
+**Cost.** A process named `tail` has its heap read in the freeze, which is some 20 KiB. A process that has only directories open now has its heap searched too, within the same budget. Release 0.7 ignores the records, so a move to it still misleads `tail`.
+
+**Tests.** The scripts `move-makes-tail-repeat-a-log` and `move-cuts-a-walk-of-a-tree-short`, which failed before.
+
+## What is left
+
+- A `tail` that is frozen between its `stat` and its comparison, which are microseconds apart, still repeats its log.
+- A program that keeps the numbers in any other form. `move-misleads-an-interpreter-about-its-log` is expected to fail.
+
+No search can end the second. Python keeps the two numbers as separate objects, and a program may as well keep their text or their hash. A result of `stat` that is kept to compare has the same bytes as one that is kept for its size,
+so even a search that knew every interpreter would have to refuse most of their programs. Only a copy with the same numbers would do, and that needs each task's files on a file system of their own from the task's start.

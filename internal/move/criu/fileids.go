@@ -17,7 +17,7 @@ import (
 )
 
 // A file's copy has other device and inode numbers. This file refuses a task that is seen to know a file by them, and tells the
-// dynamic loader the new ones. databases.go does that for SQLite.
+// dynamic loader and tail the new ones. databases.go does that for SQLite.
 
 // The search reads about 2 GiB a second. In the freeze it is for what has begun during the copy, such as a client's session.
 var (
@@ -31,12 +31,8 @@ func checkKeepsNoFileID(budget fileids.Budget) func(Tree) error {
 		search, processes := fileids.Search{Budget: budget}, map[int]status{}
 		err := tree.eachProcess(func(pid int, s status) error {
 			search.PIDs, processes[pid] = append(search.PIDs, pid), s
-			all, err := listButSockets(pid, s)
-			for _, d := range all {
-				if d.isNamedFile() {
-					search.Files = append(search.Files, fileids.File{PID: pid, FD: d.number})
-				}
-			}
+			files, err := namedFilesOf(pid, s)
+			search.Files = append(search.Files, files...)
 			if gone(err) {
 				return nil
 			}
@@ -54,12 +50,26 @@ func checkKeepsNoFileID(budget fileids.Budget) func(Tree) error {
 			return err
 		}
 		name, _ := os.Readlink(descriptor{pid: found.File.PID, number: found.File.FD}.link()) // The name is only for people.
+		remedy := "have it close the file, or move it cold"
+		if found.IsWalk {
+			remedy = "try again when it has finished with that tree"
+		}
 		return mover.Obstacle{
 			Reason: fmt.Sprintf("process %q knows %s by its device and inode numbers, which are in %s, and would take its copy for another file",
 				processes[found.File.PID].name, name, found.Where),
-			Remedy: "have it close the file, or move it cold",
+			Remedy: remedy, Passing: found.IsWalk,
 		}
 	}
+}
+
+func namedFilesOf(pid int, s status) (files []fileids.File, _ error) {
+	all, err := listButSockets(pid, s)
+	for _, d := range all {
+		if d.isNamedFile() {
+			files = append(files, fileids.File{PID: pid, FD: d.number})
+		}
+	}
+	return files, err
 }
 
 // isNamedFile is false for the kernel's own files too.
@@ -78,8 +88,8 @@ func readLoaders(tree Tree) (all loaders, _ error) {
 	jobs.SetLimit(runtime.GOMAXPROCS(0))
 	unlisted := tree.eachProcess(func(pid int, s status) error {
 		jobs.Go(func() error {
-			found, err := fileids.FindLoader(pid)
-			if gone(err) || err == nil && found.First == 0 { // A zombie has no memory.
+			found, err := readLoader(pid, s)
+			if gone(err) || err == nil && found.First == 0 && found.Followed == nil { // A zombie has no memory.
 				return nil
 			}
 			mu.Lock()
@@ -94,6 +104,19 @@ func readLoaders(tree Tree) (all loaders, _ error) {
 	})
 	err := cmp.Or(jobs.Wait(), unlisted)
 	return all, err
+}
+
+func readLoader(pid int, s status) (fileids.Loader, error) {
+	found, err := fileids.FindLoader(pid)
+	if err != nil || s.name != "tail" {
+		return found, err
+	}
+	files, err := namedFilesOf(pid, s)
+	if err != nil {
+		return found, err
+	}
+	found.Followed, err = fileids.FindFollowed(pid, files)
+	return found, err
 }
 
 // translate takes the processes of the restored tree, with parents first.

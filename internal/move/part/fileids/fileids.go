@@ -5,6 +5,7 @@
 //	search.go      the evidence for which a live move is refused
 //	loader.go      the dynamic loader's list of libraries
 //	translate.go   how a move changes that list's numbers instead
+//	tail.go        the files that tail follows, whose numbers are changed too
 //	ahead.go       how a standby does so before it forks
 //
 // Package sqlite changes SQLite's. Only x86-64 is known. See journal/file-identity.md.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -139,7 +140,7 @@ func TestTheLoaderLearnsItsLibrariesIDs(t *testing.T) {
 			others, _, err := identify(stranger)
 			must(0, err)
 			spoil(list, func(ID) ID { return others })
-			if found := must(FindLoader(k.pid)); found != list.Loader {
+			if found := must(FindLoader(k.pid)); !reflect.DeepEqual(found, list.Loader) {
 				t.Errorf("a list in which no ID is right is taken for %+v, want %+v", found, list.Loader)
 			}
 
@@ -186,7 +187,7 @@ func TestSharedListsAreCopiedOnlyWithinTheRoom(t *testing.T) {
 
 func TestAStaticProgramHasNoLoader(t *testing.T) {
 	k := startKeeper(t, compile(t, "-static", "-w"), "on the stack", distinctFile(t))
-	if loader := must(FindLoader(k.pid)); loader != (Loader{}) {
+	if loader := must(FindLoader(k.pid)); !reflect.DeepEqual(loader, Loader{}) {
 		t.Errorf("found %+v", loader)
 	}
 }

@@ -23,6 +23,8 @@ import (
 type Loader struct {
 	// First is the address of the first entry, and Offset that of the ID within each.
 	First, Offset uint64
+	// Followed is set if the process is tail. Release 0.7 ignores it.
+	Followed []Followed `json:",omitempty"`
 }
 
 // A linkMap is the public start of an entry.
@@ -193,7 +195,7 @@ func findLoader(pid int, trustsIDs bool) (found Loader, _ error) {
 	err = p.eachLibrary(first, entrySize, func(at uint64, entry []byte, file area) (bool, error) {
 		id, _, err := identify(file.link())
 		if offset := bytes.Index(entry, id.bytes()); trustsIDs && err == nil && offset > 0 && offset%8 == 0 {
-			found = Loader{first, uint64(offset)}
+			found = Loader{First: first, Offset: uint64(offset)}
 		}
 		byFields = cmp.Or(byFields, offsetInGlibc(at, entry))
 		if err != nil || found.First != 0 || byFields != 0 {
@@ -206,7 +208,7 @@ func findLoader(pid int, trustsIDs bool) (found Loader, _ error) {
 		return false, err
 	})
 	if found.First == 0 && byFields != 0 {
-		found = Loader{first, byFields}
+		found = Loader{First: first, Offset: byFields}
 	}
 	return found, err
 }

@@ -17,16 +17,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Most copies of a file's ID are left over from a stat, and mean nothing. These are the three places where one is evidence:
+// Most copies of a file's ID are left over from a stat, and mean nothing. These are the four places where one is evidence:
 //
 //   - The name or the contents of memory that processes share, and can write. They meet there to tell each other of the file.
 //   - A whole struct stat in a process's heap, of a file that it has open. A process keeps that to compare, unless it
 //     is an interpreter that keeps its last answer for its script.
 //   - The ID of such a file in the heap, beside the number of its descriptor.
+//   - An open directory's struct stat in an entry of gnulib's fts, by which find, du and rm check their way back up a tree.
 //
 // Stacks and the heaps of garbage collectors are full of leftovers, so of private memory only the heap of brk is searched.
 
-// A File is a descriptor of a regular file that has a name.
+// A File is a descriptor of a regular file or a directory that has a name.
 type File struct {
 	PID, FD int
 
@@ -39,6 +40,8 @@ type Evidence struct {
 	File File
 	// Where completes the words "in ...".
 	Where string
+	// IsWalk says that the process is walking a tree of directories, which seldom takes long.
+	IsWalk bool
 }
 
 // A Budget bounds the bytes that a search reads of each kind of memory. It begins with the smallest areas, since tables of
@@ -53,25 +56,29 @@ type Search struct {
 	// IsTranslated reports whether a move tells a descriptor's process of the copy's ID.
 	IsTranslated func(File) bool
 
-	byID    map[ID][]File
-	devices []uint64
-	buffer  []byte
+	// byID has the regular files, and directories the rest.
+	byID, directories map[ID][]File
+	devices           []uint64
+	buffer            []byte
 	// cachesStat has the processes in whose heaps a struct stat means nothing.
 	cachesStat map[int]bool
 }
 
 // Run returns the first evidence that it finds, or nil.
 func (s *Search) Run() (*Evidence, error) {
-	if err := s.identifyFiles(); err != nil || len(s.byID) == 0 {
+	if err := s.identifyFiles(); err != nil || len(s.byID)+len(s.directories) == 0 {
 		return nil, err
 	}
 	shared, heaps, err := s.listAreas()
 	if err != nil {
 		return nil, err
 	}
+	if len(s.byID) == 0 {
+		shared = nil
+	}
 	for _, a := range shared {
 		if files := s.namedBy(filepath.Base(a.name)); files != nil {
-			return &Evidence{files[0], "the name of " + a.name}, nil
+			return &Evidence{File: files[0], Where: "the name of " + a.name}, nil
 		}
 	}
 	for _, a := range within(shared, s.Budget.Shared) {
@@ -88,17 +95,21 @@ func (s *Search) Run() (*Evidence, error) {
 }
 
 func (s *Search) identifyFiles() error {
-	s.byID = map[ID][]File{}
+	s.byID, s.directories = map[ID][]File{}, map[ID][]File{}
 	for _, f := range s.Files {
 		var err error
 		f.id, f.mode, err = identify(fmt.Sprintf("/proc/%d/task/%[1]d/fd/%d", f.PID, f.FD))
 		if err != nil && !hasVanished(err) {
 			return err
 		}
-		if f.mode&unix.S_IFMT != unix.S_IFREG {
+		switch f.mode & unix.S_IFMT {
+		case unix.S_IFREG:
+			s.byID[f.id] = append(s.byID[f.id], f)
+		case unix.S_IFDIR:
+			s.directories[f.id] = append(s.directories[f.id], f)
+		default:
 			continue
 		}
-		s.byID[f.id] = append(s.byID[f.id], f)
 		if !slices.Contains(s.devices, f.id.Dev) {
 			s.devices = append(s.devices, f.id.Dev)
 		}
@@ -210,7 +221,11 @@ func (s *Search) eachID(b []byte, visit func(at int, files []File) *Evidence) *E
 				if start < 0 || start+idSize > len(b) {
 					continue
 				}
-				files := s.filesOf(binary.LittleEndian.Uint64(b[start:]), binary.LittleEndian.Uint64(b[start+8:]))
+				first, second := binary.LittleEndian.Uint64(b[start:]), binary.LittleEndian.Uint64(b[start+8:])
+				files := s.filesOf(first, second)
+				if files == nil {
+					files = s.directories[ID{first, second}]
+				}
 				if files == nil {
 					continue
 				}
@@ -257,10 +272,10 @@ func (s *Search) searchShared(a area) (*Evidence, error) {
 	}
 	defer func() { _ = file.Close() }()
 	return s.searchRange(file, a.offset, a.offset+a.size(), func(_ []byte, _ int, files []File) *Evidence {
-		if !files[0].id.isDistinct() {
+		if !files[0].id.isDistinct() || files[0].isDir() {
 			return nil
 		}
-		return &Evidence{files[0], "the shared memory " + a.name}
+		return &Evidence{File: files[0], Where: "the shared memory " + a.name}
 	})
 }
 
@@ -286,8 +301,14 @@ func (s *Search) searchHeap(a area) (*Evidence, error) {
 	for _, run := range runs {
 		found, err := s.searchRange(memory, run[0], run[1], func(b []byte, at int, files []File) *Evidence {
 			for _, f := range files {
-				if f.PID == a.pid && f.isKeptAt(b, at, s.cachesStat[a.pid]) && !s.IsTranslated(f) {
-					return &Evidence{f, "its heap"}
+				if f.PID != a.pid {
+					continue
+				}
+				if f.isDir() && f.isWalkedAt(b, at) {
+					return &Evidence{File: f, Where: "its heap", IsWalk: true}
+				}
+				if !f.isDir() && f.isKeptAt(b, at, s.cachesStat[a.pid]) && !s.IsTranslated(f) {
+					return &Evidence{File: f, Where: "its heap"}
 				}
 			}
 			return nil
@@ -310,6 +331,21 @@ func (f File) isKeptAt(b []byte, at int, cachesStat bool) bool {
 	const streams = 3 // whose numbers are everywhere
 	fd := uint32(f.FD)
 	return f.FD >= streams && f.id.isDistinct() && (has(-8, fd) || has(-4, fd) || has(idSize, fd))
+}
+
+func (f File) isDir() bool { return f.mode&unix.S_IFMT == unix.S_IFDIR }
+
+// isWalkedAt reports whether the directory's ID, at some place, begins the struct stat of an FTSENT. The entry's depth, the
+// length of its name and its state come just before that.
+func (f File) isWalkedAt(b []byte, at int) bool {
+	const depthBefore, lengthBefore, stateBefore = 24, 16, 8
+	const entering, leaving, deepest = 1, 6, 1 << 20 // FTS_D and FTS_DP
+	if at < depthBefore || at+modeOffset+4 > len(b) || binary.LittleEndian.Uint32(b[at+modeOffset:]) != f.mode {
+		return false
+	}
+	depth, length := binary.LittleEndian.Uint64(b[at-depthBefore:]), binary.LittleEndian.Uint64(b[at-lengthBefore:])
+	state := binary.LittleEndian.Uint16(b[at-stateBefore:])
+	return depth < deepest && length > 0 && length < unix.PathMax && (state == entering || state == leaving)
 }
 
 // filledRuns returns the start and end of each run of pages that hold data.

@@ -2,6 +2,7 @@ package fileids
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -55,7 +56,7 @@ func Translate(lists []List, room Room) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(len(planned), func(i int) error { return planned[i].apply() })
+	return inParallel(len(planned), func(i int) error { return errors.Join(planned[i].apply(), lists[i].translateFollowed()) })
 }
 
 func inParallel(count int, job func(i int) error) error {
