@@ -76,6 +76,7 @@ var checks = []check{
 	{at: running, tree: checkNoJavaChild(briefChild), covered: byPipeline},
 	{at: beforeCRIU, tree: confirmed(checkRings), remedy: "close it"},
 	{at: held, tree: checkStoppedRings},
+	{at: beforeCRIU, tree: checkTerminalsGetRead},
 	{at: running | dumping | standing, tree: checkNoDebts},
 	{at: running, tree: confirmed(checkKeepsNoFileID(searchAhead)), covered: byPipeline},
 	{at: dumping | standing, tree: checkKeepsNoFileID(searchInFreeze)},
@@ -86,7 +87,7 @@ var checks = []check{
 		_, err := findServices(t)
 		return err
 	}, remedy: "close it", covered: byKind},
-	{at: running, tree: checkInputRead, covered: harmless},
+	{at: running, tree: checkInputRead, covered: byPipeline},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground", covered: harmless},
 	{at: running | dumping, tree: checkUnnamedUnmapped, remedy: "link or unmap it, or make it with O_EXCL", covered: byKind},
 	{at: running | dumping, tree: checkGainsNoRights, remedy: "close it", covered: byWitness},

@@ -81,7 +81,7 @@ func (c *Container) trees() (trees []Tree) {
 	for i, m := range c.members {
 		trees = append(trees, Tree{
 			Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit(),
-			awaitLog: func(ctx context.Context) error { return m.awaitLog(ctx, c.cold) }, record: m.record,
+			awaitLog: func(ctx context.Context) error { return m.awaitLog(ctx, c.cold) }, record: m.record, input: m.endingInput(),
 		})
 	}
 	return trees

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/net/ipv4"
+	"perch.example/perch/internal/runtime/transit"
 	"perch.example/perch/mover"
 )
 
@@ -46,6 +47,18 @@ func (b bundle) input() string {
 		return ""
 	}
 	return b.Stdio[0]
+}
+
+// endingInput is input for a running container, if that must have ended before a live move. Under containerd it need not.
+func (m *member) endingInput() string {
+	if m.root == 0 || m.noted.Engine == transit.Containerd {
+		return ""
+	}
+	state, err := m.runtime.ReadState(m.ID)
+	if err != nil { // The freeze makes the same check.
+		return ""
+	}
+	return bundle{Stdio: state.Streams}.input()
 }
 
 // checkOwnConnections fails if the calling thread's namespace has a connection through a second interface. The target's

@@ -12,13 +12,33 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/mover"
 )
 
 // A dump takes a pseudo-terminal's unread data, and writes it back as if it were new. An end-of-file character it only takes.
 // script passes one on when its own input ends, and most servers never read it, so one that is alone is typed again.
 
+var errUnreadTerminal = errors.New("a pseudo-terminal has unread data, which cannot be carried")
+
 // noteTerminals fails if any has other unread data. It must come before CRIU looks at them.
 func (b *brake) noteTerminals(tree Tree) error {
+	return checkTerminals(tree, func(d descriptor) error { return b.note(brakeNote{PID: d.pid, EOFs: []int{d.number}}) })
+}
+
+// checkTerminalsGetRead fails for a running tree whose terminals have unread data at every look for half a second.
+func checkTerminalsGetRead(tree Tree) error {
+	const looks, pause = 50, 10 * time.Millisecond
+	for range looks {
+		if err := checkTerminals(tree, func(descriptor) error { return nil }); !errors.Is(err, errUnreadTerminal) {
+			return nil // Any other failure may be a descriptor's close, and the freeze looks again.
+		}
+		time.Sleep(pause)
+	}
+	return mover.Obstacle{Reason: errUnreadTerminal.Error(), Remedy: "have the task read that, or move it cold"}
+}
+
+// checkTerminals calls hasEOF for each master whose other end has only an end-of-file character.
+func checkTerminals(tree Tree, hasEOF func(descriptor) error) error {
 	view := &hiddenView{tree: tree}
 	var all, carried []hidden.Input
 	err := eachDescriptor(tree, func(d descriptor) error {
@@ -40,11 +60,11 @@ func (b *brake) noteTerminals(tree Tree) error {
 				return nil
 			}
 			carried = append(carried, both[1])
-			return b.note(brakeNote{PID: d.pid, EOFs: []int{d.number}})
+			return hasEOF(d)
 		})
 	})
 	if err == nil && slices.ContainsFunc(all, func(in hidden.Input) bool { return in.Unread && !slices.Contains(carried, in) }) {
-		return errors.New("a pseudo-terminal has unread data, which cannot be carried")
+		return errUnreadTerminal
 	}
 	return err
 }

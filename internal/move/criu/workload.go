@@ -40,7 +40,7 @@ type Tree struct {
 	databases *databaseSurvey
 	// settings are those of its network namespace, in the freeze.
 	settings Settings
-	// input is a program's Dumped.Input, which is known beforehand.
+	// input is its Dumped.Input, which is known beforehand.
 	input string
 	// own is a program's Own.
 	own func() (func(path string) bool, error)

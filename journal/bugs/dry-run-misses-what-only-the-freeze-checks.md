@@ -1,0 +1,16 @@
+# A dry run passed tasks that only the freeze refused
+
+**Found by** a review of the manual's admitted gaps. It is fixed for terminals and input, and open for a JVM's young child.
+
+**How it showed.** A dry run called a task live, and its move then froze it and aborted. One had unread data in a pseudo-terminal, and another was a Podman container with `--interactive`.
+
+**Cause.** Both checks ran only in the freeze, since unread data usually passes by itself. A container's input was learnt only from its dump.
+
+**Fix.** Before a move by CRIU, terminals are looked at for up to half a second, and refuse it if they have unread data at every look. A container's input is now read from its runtime's state, and checked as a program's is.
+
+**Cost.** Up to half a second for a check of a task whose terminal has unread data. The freeze is unchanged.
+
+**Tests.** `dry-run-passes-unread-terminal-data` and `dry-run-passes-an-interactive-container`, which failed before.
+
+**What is left.** A JVM's child that is under 5 s old usually ends before the freeze, and nothing tells it from one that will last. To refuse it would make every JVM that runs short commands unmovable.
+`dry-run-passes-a-jvms-young-child` is expected to fail.
