@@ -132,7 +132,7 @@ func (b *brake) apply(tree *Tree) error {
 		return errors.Join(err, b.hideStops(*tree, told))
 	}
 	var jobs errgroup.Group
-	jobs.SetLimit(brakeWorkers)
+	jobs.SetLimit(processWorkers)
 	for i, p := range tree.still {
 		tree.still[i].stopped = b.noted(p.pid) == nil // by another
 		jobs.Go(func() error {
@@ -199,33 +199,53 @@ func (b *brake) continued(tree Tree) (all []int) {
 	return all
 }
 
-// brakeWorkers bounds the mover's threads, which take a program's process ids.
-const brakeWorkers = 8
-
 // stop goes from parents to their children, since one may wait for its child's exec, and none may find its child stopped.
 // It ends with a pass that finds none running, because a process that ends gives its children to another.
 // It returns the zombies of which their parents were told before any child's stop.
 func (b *brake) stop(t Tree) (told []zombie, _ error) {
 	root := t.Root
 	view := &hiddenView{tree: Tree{Root: root}}
+	var mu sync.Mutex
+	stopAndList := func(pid int) error {
+		// The view may be older than the stop of this process's parent, so a fresh one confirms it.
+		continued := pid != root && view.of(pid).Continued && (&hiddenView{tree: view.tree}).of(pid).Continued
+		if err := b.stopOne(t, pid, continued); err != nil {
+			return err
+		}
+		more, err := zombiesAmong(childrenOf(pid))
+		mu.Lock()
+		defer mu.Unlock()
+		told = append(told, more...)
+		return err
+	}
 	for seen := map[int]bool{}; ; {
 		all, err := tree(root)
 		if all = slices.DeleteFunc(all, func(pid int) bool { return seen[pid] }); err != nil || len(all) == 0 {
 			return told, err
 		}
-		for _, pid := range slices.Backward(all) {
+		for _, pid := range all {
 			seen[pid] = true
-			// The view may be older than the stop of this process's parent, so a fresh one confirms it.
-			continued := pid != root && view.of(pid).Continued && (&hiddenView{tree: view.tree}).of(pid).Continued
-			if err := b.stopOne(t, pid, continued); err != nil {
-				return nil, err
-			}
-			more, err := zombiesAmong(childrenOf(pid))
-			if told = append(told, more...); err != nil {
+		}
+		for _, generation := range byGeneration(all) {
+			if err := eachAtOnce(generation, stopAndList); err != nil {
 				return nil, err
 			}
 		}
 	}
+}
+
+// byGeneration takes processes with children first, and groups them so that each is in a later group than its parent.
+func byGeneration(pids []int) (all [][]int) {
+	below := map[int]int{} // the generation of each one's children
+	for _, pid := range slices.Backward(pids) {
+		s, _ := readStatus(pid) // The stop meets any failure.
+		generation := below[s.parent]
+		if generation == len(all) {
+			all = append(all, nil)
+		}
+		all[generation], below[pid] = append(all[generation], pid), generation+1
+	}
+	return all
 }
 
 func (b *brake) stopOne(t Tree, pid int, continued bool) error {

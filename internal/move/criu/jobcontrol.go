@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/trace"
@@ -23,14 +24,37 @@ type child struct {
 	hadNews bool
 }
 
-// eachFamily visits the processes of a stopped tree, each after its children.
+// eachFamily visits the processes of a stopped tree, each after its children. Siblings are visited side by side.
 func eachFamily(root int, visit func(pid int, s status, children []child) (child, error)) error {
-	children := map[int][]child{}
-	return eachProcess(root, func(pid int, s status) error {
-		c, err := visit(pid, s, children[pid])
-		children[s.parent] = append(children[s.parent], c)
-		return err
+	type result struct {
+		child child
+		done  chan struct{}
+	}
+	var jobs errgroup.Group
+	jobs.SetLimit(processWorkers) // Children are listed first, so no job waits for one that has yet to start.
+	begun := map[int][]*result{}
+	unlisted := eachProcess(root, func(pid int, listed status) error {
+		own, ofChildren := &result{done: make(chan struct{})}, begun[pid]
+		begun[listed.parent] = append(begun[listed.parent], own)
+		jobs.Go(func() (err error) {
+			defer close(own.done)
+			var children []child
+			for _, r := range ofChildren {
+				<-r.done
+				children = append(children, r.child)
+			}
+			s := listed
+			if children != nil { // Those that have been continued may have sent it signals.
+				if s, err = readStatus(pid); err != nil || s.ended {
+					return err
+				}
+			}
+			own.child, err = visit(pid, s, children)
+			return err
+		})
+		return nil
 	})
+	return cmp.Or(jobs.Wait(), unlisted)
 }
 
 // A zombie has ended, and its parent has yet to collect it.

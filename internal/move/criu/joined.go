@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -54,14 +55,15 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	children, err := childrenOf(s.view.tree.Root)
-	if err != nil {
-		return nil, err
-	}
+	childrenOfRoot := sync.OnceValues(func() ([]int, error) { return childrenOf(s.view.tree.Root) })
 	for _, m := range mappings {
 		holder, isJoined := holders[m.File]
 		if !isJoined {
 			continue
+		}
+		children, err := childrenOfRoot()
+		if err != nil {
+			return nil, err
 		}
 		// Forked processes would each get a copy of the written pages that they share, which is worth it only for a lock that is held.
 		if len(children) > 0 && !m.Shared && m.HasOwnPages {

@@ -35,7 +35,12 @@ func (p *Pipeline) Check(ctx context.Context, t mover.Task) (report mover.Report
 	for o := range p.failures(t, trees, now) {
 		report.Obstacles = append(report.Obstacles, o)
 	}
-	if report.Stall, err = forecastStall(report.Engine.Name, counted, unnamed); err != nil {
+	var queued uint64
+	_ = p.inNetwork(t, func() (err error) { // The checks have reported a namespace that cannot be read.
+		queued, err = countQueued()
+		return err
+	})
+	if report.Stall, err = forecastStall(report.Engine.Name, counted, unnamed, queued); err != nil {
 		return report, err
 	}
 	parts := []any{p.workload}

@@ -76,7 +76,11 @@ func resumeSleeps(all []sleep) {
 	if len(all) == 0 {
 		return
 	}
-	_ = spare.Thread(func() error { // whose end frees any thread that is still traced
+	_, _ = spread(all, func(share []sleep) ([]struct{}, error) { return nil, resumeShare(share) })
+}
+
+func resumeShare(all []sleep) error {
+	return spare.Thread(func() error { // whose end frees any thread that is still traced
 		seized := map[trace.Thread]sleep{}
 		for _, s := range all {
 			if t, err := trace.Seize(s.tid); err == nil {

@@ -39,6 +39,29 @@ func spreadEach[T any](items []T, work func(*T) error) error {
 	return err
 }
 
+// processWorkers bounds the mover's threads, which take a program's process ids.
+const processWorkers = 8
+
+// eachAtOnce is for work on each of a tree's processes, which mostly waits for that process to stop under a tracer.
+func eachAtOnce[T any](items []T, work func(T) error) error {
+	var jobs errgroup.Group
+	jobs.SetLimit(processWorkers)
+	for _, item := range items {
+		jobs.Go(func() error { return work(item) })
+	}
+	return jobs.Wait()
+}
+
+// eachProcessAtOnce is eachProcess in no order.
+func (t Tree) eachProcessAtOnce(visit func(pid int, s status) error) error {
+	if t.still == nil {
+		if err := t.settle(); err != nil {
+			return err
+		}
+	}
+	return eachAtOnce(t.still, func(p process) error { return visit(p.pid, p.status) })
+}
+
 // atOnce runs some jobs side by side, and returns the first failure.
 func atOnce(jobs ...func() error) error {
 	var group errgroup.Group

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -121,12 +122,7 @@ func completeMemory(stage *precopy.Stage, processes []precopy.Process, heirs []*
 			}
 		}
 	}
-	for process, list := range calls {
-		if err := trace.Batch(ids[process], list); err != nil {
-			return err
-		}
-	}
-	return nil
+	return eachAtOnce(slices.Collect(maps.Keys(calls)), func(process int) error { return trace.Batch(ids[process], calls[process]) })
 }
 
 func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {

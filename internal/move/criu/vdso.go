@@ -10,7 +10,7 @@ import (
 
 // leaveClockCode sees to it that no thread of a stopped tree will finish on one host a reading that it began on another.
 func leaveClockCode(tree Tree) error {
-	return tree.eachProcess(func(pid int, s status) error {
+	return tree.eachProcessAtOnce(func(pid int, s status) error {
 		tids, err := awaitStop(pid, stopPatience)
 		if err != nil || len(tids) == 0 {
 			return err
