@@ -38,7 +38,9 @@ type token struct {
 // Token returns all that a machine needs in order to join as a member.
 func (i Issuer) Token(m Member, replicas []addr.Locator, life time.Duration) (string, error) {
 	own := i.from.certs[Replica]
-	cert, err := issue(memberTemplate(Joiner, m, life), &own)
+	template := memberTemplate(Joiner, m, life)
+	i.vouchFor(template)
+	cert, err := issue(template, &own)
 	if err != nil {
 		return "", err
 	}

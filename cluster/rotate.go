@@ -97,8 +97,10 @@ const keptRetired = 16
 const distinctRetired = 253
 
 // KeyStage returns the last stage that the datagram key was taken to.
-func (c *Cluster) KeyStage() Stage {
-	switch keys := c.keyring.Load().keys; {
+func (c *Cluster) KeyStage() Stage { return c.keyring.Load().keyStage() }
+
+func (c *credentials) keyStage() Stage {
+	switch keys := c.keys; {
 	case len(keys) < 2:
 		return Retire
 	case int8(keys[0].ID-keys[1].ID) > 0: // ids count up and wrap, so of two the newer is the one just ahead

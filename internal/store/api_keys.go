@@ -20,6 +20,7 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 )
 
 const defaultTokenLife, maxTokenLife = time.Hour, 30 * 24 * time.Hour
@@ -47,12 +48,27 @@ func (s service) issuer() (cluster.Issuer, *state.Outcome, error) {
 	return issuer, nil, nil
 }
 
+// maySucceed reports whether the caller may be given what outlasts an authority that is being replaced. Nodes and
+// tokens of release 0.7 have no proof.
+func (s service) maySucceed(ctx context.Context, issuer cluster.Issuer) bool {
+	return s.clusterVersion() < version.V8 || rpc.CallerMaySucceed(ctx, issuer)
+}
+
+// issuerFor is issuer for a caller that asks for a token or a certificate. The remedy is for one whose files may be stolen.
+func (s service) issuerFor(ctx context.Context, remedy string) (cluster.Issuer, *state.Outcome, error) {
+	issuer, refusal, err := s.issuer()
+	if err == nil && refusal == nil && !s.maySucceed(ctx, issuer) {
+		refusal = new(state.Refusal(state.WrongState, "the keys are being replaced, and the caller has only the old ones; %s", remedy))
+	}
+	return issuer, refusal, err
+}
+
 func (s service) CreateJoinToken(ctx context.Context, call *connect.Request[perchv1.CreateJoinTokenRequest]) (*connect.Response[perchv1.CreateJoinTokenResponse], error) {
 	life := cmp.Or(time.Duration(call.Msg.Seconds)*time.Second, defaultTokenLife)
 	if life > maxTokenLife {
 		return nil, invalid(errors.New("a token lasts at most 30 days"))
 	}
-	issuer, refusal, err := s.issuer()
+	issuer, refusal, err := s.issuerFor(ctx, "make the token in a directory that has the new ca.crt and keys.yaml")
 	if err != nil {
 		return nil, err
 	} else if refusal != nil {
@@ -96,7 +112,11 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 			op.Machine = machineHash(call.Msg.Machine)
 		}
 	}
-	issuer, refusal, err := s.issuer()
+	remedy := "make another token with `perch host token`"
+	if op.Invited == 0 {
+		remedy = "first give this machine the new ca.crt and keys.yaml"
+	}
+	issuer, refusal, err := s.issuerFor(ctx, remedy)
 	if err != nil {
 		return nil, err
 	} else if refusal != nil {
@@ -194,7 +214,7 @@ func (s service) FetchKeys(ctx context.Context, call *connect.Request[perchv1.Fe
 	}
 	res := &perchv1.FetchKeysResponse{Step: uint32(g.Step), Secrets: g.Secrets, Receipt: g.Receipt}
 	member, key := rpc.MemberCaller(ctx)
-	if issuer, unable := s.cfg.Cluster.Issuer(); unable == nil && call.Msg.Renew && member.Name != "" {
+	if issuer, unable := s.cfg.Cluster.Issuer(); unable == nil && call.Msg.Renew && member.Name != "" && s.maySucceed(ctx, issuer) {
 		res.Chain, err = issuer.Certify(member, key)
 	}
 	return respond(res, err)

@@ -225,3 +225,36 @@ func TestARestoreSparesTheMachineThatTookARevokedName(t *testing.T) {
 	s.contains(s.run("store", "reopen"), "0 lost tasks")
 	s.streamsFlow()
 }
+
+// The thief has an operator's files from before `perch keys add`, a token, and a machine that has joined.
+func TestStolenFilesGainNothingWhileTheKeysAreReplaced(t *testing.T) {
+	s := upBusy(t)
+	stolen := s.copyDir(s.Cluster, "cluster.yaml", "ca.crt", "keys.yaml", "admin.pem")
+	joinedDir, _ := s.join("joined")
+	token := s.run("host", "token", "invited")
+	for _, stage := range []string{"add", "promote"} {
+		s.run("keys", stage)
+		s.check(s.keys.Reload())
+		s.handOut("")
+		for _, dir := range []string{stolen, joinedDir} { // which is no secret
+			s.check(os.WriteFile(filepath.Join(dir, "ca.crt"), must(os.ReadFile(filepath.Join(s.Cluster, "ca.crt"))), 0o600))
+		}
+		s.contains(s.try("", "host", "token", "--cluster", stolen, "stranger").stderr, "the keys are being replaced")
+		if stage == "add" { // afterwards the token does not trust the replicas
+			s.contains(s.try(token, "host", "join", "--cluster", filepath.Join(t.TempDir(), "cluster"), "--token", "-").stderr, "the keys are being replaced")
+		}
+		s.join("operators-" + stage)
+	}
+	renews := func() bool {
+		keys := must(cluster.Load(joinedDir))
+		s.check(keyfetch.New(keyfetch.Config{Cluster: keys, Role: cluster.Host, Replicas: func() []addr.Locator { return keys.Replicas }}).Fetch(s.ctx, 0))
+		return !keys.RenewalDue(time.Now())
+	}
+	if renews() {
+		t.Error("a machine that was not given the new datagram key has a certificate of the new authority")
+	}
+	s.check(os.WriteFile(filepath.Join(joinedDir, "keys.yaml"), must(os.ReadFile(filepath.Join(s.Cluster, "keys.yaml"))), 0o600))
+	if !renews() {
+		t.Error("a machine that was given the new datagram key cannot renew its certificate")
+	}
+}

@@ -126,15 +126,19 @@ func allow(w http.ResponseWriter, r *http.Request, roles []cluster.Role) bool {
 type callerKey struct{}
 
 type caller struct {
-	role cluster.Role
-	from netip.Addr
-	tls  *tls.ConnectionState
+	role     cluster.Role
+	from     netip.Addr
+	tls      *tls.ConnectionState
+	keyProof string
 }
+
+// keyProofHeader carries [cluster.Cluster.KeyProof].
+const keyProofHeader = "Perch-Key-Proof"
 
 // scoped notes who makes a request. Callers share their role's certificate, so the address is what tells them apart.
 func scoped(r *http.Request) *http.Request {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // failing that, it is at no host's address
-	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{cluster.PeerRole(r.TLS), from.Addr().Unmap(), r.TLS}))
+	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{cluster.PeerRole(r.TLS), from.Addr().Unmap(), r.TLS, r.Header.Get(keyProofHeader)}))
 }
 
 // HostCaller reports whether a call was made in the role of a host, and from which IP address.
@@ -159,4 +163,10 @@ func Caller(ctx context.Context) string {
 		return ""
 	}
 	return string(c.role) + "@" + c.from.String()
+}
+
+// CallerMaySucceed is [cluster.Issuer.MaySucceed] for the caller.
+func CallerMaySucceed(ctx context.Context, issuer cluster.Issuer) bool {
+	c, _ := ctx.Value(callerKey{}).(caller)
+	return issuer.MaySucceed(c.tls, c.keyProof)
 }

@@ -44,16 +44,17 @@ type ClientConfig struct {
 //
 //	perchv1.NewStoreServiceClient(c, c.URL(), rpc.ClientOptions())
 type Client struct {
-	server  addr.Locator
-	from    addr.Locator
-	network transport.Network
-	tls     func() (*tls.Config, error) // asked at each dial, since certificates are replaced
-	isNode  bool
-	single  bool
-	reach   time.Duration
-	closed  context.Context
-	close   context.CancelFunc
-	dialing chan struct{} // held while dialing, so that a burst of calls shares one connection
+	server   addr.Locator
+	from     addr.Locator
+	network  transport.Network
+	tls      func() (*tls.Config, error) // asked at each dial, since certificates are replaced
+	keyProof func() string
+	isNode   bool
+	single   bool
+	reach    time.Duration
+	closed   context.Context
+	close    context.CancelFunc
+	dialing  chan struct{} // held while dialing, so that a burst of calls shares one connection
 
 	mu   sync.Mutex
 	conn *http.ClientConn
@@ -80,6 +81,7 @@ func NewClient(cfg ClientConfig) (*Client, error) {
 	if c.reach = dialTimeout; cfg.As == cluster.Host {
 		c.reach = reachTimeout
 	}
+	c.keyProof = func() string { return cfg.Cluster.KeyProof(cfg.As) }
 	c.tls = func() (*tls.Config, error) {
 		config, err := cfg.Cluster.ClientTLS(cfg.As, cfg.To)
 		if err == nil && cfg.Single {
@@ -122,6 +124,9 @@ func (c *Client) Do(req *http.Request) (*http.Response, error) {
 	}
 	if c.isNode {
 		introduce(req.Header)
+	}
+	if proof := c.keyProof(); proof != "" {
+		req.Header.Set(keyProofHeader, proof)
 	}
 	return conn.RoundTrip(req)
 }
