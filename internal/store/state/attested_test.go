@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -116,5 +117,23 @@ func TestALateHostAddsNoPeeringToAStoreReopenedWithNone(t *testing.T) {
 	account.Peerings = lost.Peerings()
 	if w.rejoin(locator(0), account); len(w.Peerings().Pairs) != 0 {
 		t.Error("the tenants are peered again")
+	}
+}
+
+func TestALateHostOnlyEndsPeeringsThatReopeningKept(t *testing.T) {
+	lost := newWorld(t, 1)
+	lost.enter(edition6)
+	lost.must(&SetPeering{A: "kept", B: "b", Peered: true}, Committed)
+	want := lost.Peerings().Pairs
+	lost.must(&SetPeering{A: "ended", B: "b", Peered: true}, Committed)
+	w := lost.branch(0)
+	lost.must(&SetPeering{A: "ended", B: "b"}, Committed)
+	lost.must(&SetPeering{A: "stale", B: "b", Peered: true}, Committed)
+	w.must(&Reopen{LeaveSilent: true, Peerings: KeepPeerings}, Committed)
+	account := lost.account(0)
+	account.Peerings = lost.Peerings()
+	w.rejoin(locator(0), account)
+	if got := w.Peerings().Pairs; !slices.Equal(got, want) {
+		t.Errorf("the peerings are %x, not %x", got, want)
 	}
 }

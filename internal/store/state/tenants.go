@@ -210,9 +210,13 @@ func (m *Machine) tellPeerings(hosts ...*Host) {
 	}
 }
 
-// adoptPeerings takes those of a host that rejoins, if they are later than the store's.
+// adoptPeerings takes those of a host that rejoins, if they are later than the store's. Once an operator has
+// reopened the store, a late host can only end peerings: it may have missed an unpeering that nobody else remembers.
 func (m *Machine) adoptPeerings(s peering.Set) {
-	if s.Version > m.tenancy.peerings.Version {
+	if kept := m.tenancy.peerings; s.Version > kept.Version {
+		if !m.Closed() && m.edition >= edition6 {
+			s.Pairs = slices.DeleteFunc(slices.Clone(s.Pairs), func(p peering.Pair) bool { return !kept.Has(p) })
+		}
 		m.change(feed.PeeringsChanged, 0, 0, 0)
 		m.setPeerings(s)
 		m.tellPeerings(m.hosts...)
