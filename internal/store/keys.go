@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/store/rollout"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -170,6 +171,11 @@ func (s service) openReceipt(receipt []byte) *state.RecallKeys {
 	op := &state.RecallKeys{Step: step, Seed: issuer.Sum()}
 	if !ok || json.Unmarshal(note, &op.Recent) != nil {
 		return nil
+	}
+	if s.clusterVersion() < version.V8 { // a backup of 0.7 would refuse the whole operation
+		for i := range op.Recent {
+			op.Recent[i].SharedEndedAt = 0
+		}
 	}
 	return op
 }

@@ -12,4 +12,4 @@ Once the host was stated off, that happened even if both had one identity.
 **Cost.** One more command in that case, as when the old name of a reinstalled machine is revoked.
 
 **Tests.** `TestARevocationAsksAboutAnAgentBesideASilentHost`, `revocation-misses-a-gateway-beside-a-stopped-agent`, `revocation-misses-a-gateway-beside-an-off-host` and `revocation-misses-a-gateway-beside-a-host-that-is-off`.
-[A silent gateway](revocation-misses-a-silent-gateway.md) is still missed.
+[A silent gateway](revocation-misses-a-silent-gateway.md) was mended later.

@@ -21,12 +21,16 @@ type Revocation struct {
 	Stamp uint64 `json:"stamp"`
 	// Replaced says that another machine had its address by then, and went on using the shared certificate there.
 	Replaced bool `json:"replaced,omitempty"`
+	// SharedEndedAt is the machine's address, if the shared certificate no longer worked there afterwards. A backup may
+	// know the machine by nothing else.
+	SharedEndedAt ipv4 `json:"at,omitempty"`
 }
 
 func codeRevocation(c *codec, r *Revocation) {
 	text(c, &r.Name)
 	number(c, &r.Stamp)
 	added(c, edition4, func() { flag(c, &r.Replaced) })
+	added(c, edition6, func() { number(c, &r.SharedEndedAt) })
 }
 
 // KeyState is how far the datagram key has been replaced.
@@ -127,6 +131,9 @@ func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
 			hosts = append(hosts, h)
 		}
 	}
+	if m.edition >= edition6 && !m.shutOut(name) {
+		hosts = append(hosts, m.dormantBeside(op.namedHost(m), hosts)...)
+	}
 	if m.amended {
 		hosts = m.withFellowsOf(hosts)
 	}
@@ -199,6 +206,7 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	if m.amended {
 		names = op.withMembersOf(m, names, hosts)
 	}
+	named := op.namedHost(m)
 	o := m.switchOffAll(hosts)
 	if m.edition < edition4 {
 		o.Moving = 0
@@ -209,9 +217,13 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	replaced := m.edition >= edition4 && slices.ContainsFunc(m.hosts, func(other *Host) bool {
 		return slices.ContainsFunc(hosts, func(h *Host) bool { return other.sharesAt(h.Locator) })
 	})
+	var vacated ipv4
+	if named != nil && m.edition >= edition6 && !m.runsAt(ipOf(named.Locator)) {
+		vacated = ipOf(named.Locator)
+	}
 	stamp, before := m.nextStamp(op.Now), m.Keys()
 	for _, name := range names {
-		m.revoke(before.Step, op.Seed, Revocation{name, stamp, replaced})
+		m.revoke(before.Step, op.Seed, Revocation{name, stamp, replaced, vacated})
 	}
 	if m.branched() && m.edition >= edition4 {
 		m.allowForLostHistory(before, names)
@@ -263,9 +275,13 @@ func (m *Machine) changedOverApart(hosts []*Host, first string) (names []string)
 
 // endSharedAt ends the shared certificate at a revoked machine's address, unless another machine runs there by now.
 func (m *Machine) endSharedAt(ip ipv4) {
-	if !slices.ContainsFunc(m.hosts, func(h *Host) bool { return !h.Off && ipOf(h.Locator) == ip }) {
+	if !m.runsAt(ip) {
 		m.setShared(ip, false)
 	}
+}
+
+func (m *Machine) runsAt(ip ipv4) bool {
+	return slices.ContainsFunc(m.hosts, func(h *Host) bool { return !h.Off && ipOf(h.Locator) == ip })
 }
 
 // AdvanceKeys is the leader's finding that every node in reach has the step before To.
@@ -324,6 +340,9 @@ func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
 	for _, r := range recent {
 		if h := m.byName[r.Name]; h != nil && m.needsShared(h) && !r.Replaced && m.edition >= edition4 {
 			shared = append(shared, ipOf(h.Locator))
+		}
+		if r.SharedEndedAt != 0 {
+			shared = append(shared, r.SharedEndedAt)
 		}
 	}
 	if m.revoke(max(op.Step, before.Step), op.Seed, recent...); m.amended {

@@ -38,6 +38,14 @@ func (op *Revoke) anchor(m *Machine) *Host {
 	return beside
 }
 
+// namedHost returns the host at whose address the machine was last known, or nil. It may be off.
+func (op *Revoke) namedHost(m *Machine) *Host {
+	if h := op.anchor(m); h.Name != "" {
+		return h
+	}
+	return m.hostOf(op.Name)
+}
+
 func (m *Machine) hasHost(member string) bool { return m.hostOf(member) != nil }
 
 // hostOf returns a host that has a member's certificate, or nil.
@@ -68,6 +76,38 @@ func (h *Host) onMachineOf(other *Host) bool {
 	return h.Unreachable == other.Unreachable
 }
 
+// dormantBeside returns the other hosts that go with a revoked one, though they are off or silent, since their
+// certificates may be on its machine. Each was either on that machine or on one that has since lost the address, and
+// never on a successor: it registered first, or the revoked host has held the address since.
+func (m *Machine) dormantBeside(named *Host, revoked []*Host) (dormant []*Host) {
+	if named == nil {
+		return nil
+	}
+	for _, h := range m.hosts {
+		noSuccessor := h.Incarnation < named.Incarnation || !named.Off && (!named.Unreachable || h.machine == named.machine)
+		if (h.Off || h.Unreachable) && noSuccessor && m.mayHaveCertificateBeside(h, named, revoked) {
+			dormant = append(dormant, h)
+		}
+	}
+	return dormant
+}
+
+// mayHaveCertificateBeside reports whether a host that is not among the revoked has a valid certificate of its own, was
+// last at the named host's address, and is not known to be on another machine.
+func (m *Machine) mayHaveCertificateBeside(h, named *Host, revoked []*Host) bool {
+	if h.Retired || ipOf(h.Locator) != ipOf(named.Locator) || h.machine == "" || named.machine == "" ||
+		h.Member == "" || m.shutOut(h.Member) || slices.Contains(revoked, h) {
+		return false
+	}
+	differs := func(own *Host) bool {
+		return ipOf(own.Locator) == ipOf(h.Locator) && comparableMachines(own.machine, h.machine) && own.machine != h.machine
+	}
+	runsElsewhere := func(other *Host) bool {
+		return !other.Off && other.Member == h.Member && ipOf(other.Locator) != ipOf(h.Locator)
+	}
+	return !slices.ContainsFunc(revoked, differs) && !slices.ContainsFunc(m.hosts, runsElsewhere)
+}
+
 // DoubtsMachine refuses to revoke a host that is silent or off, while another at its address may be on its machine or on a
 // successor. Even a reinstalled machine keeps its identity, so only retiring the host says that it has been replaced.
 func (m *Machine) DoubtsMachine(op Op) (refusal Outcome, doubted bool) {
@@ -85,15 +125,23 @@ func (m *Machine) DoubtsMachine(op Op) (refusal Outcome, doubted bool) {
 	}
 	for _, h := range m.hosts {
 		switch {
-		case h.Off || h.Unreachable && !named.Off || h.machine == "" || ipOf(h.Locator) != ipOf(named.Locator) || slices.Contains(revoked, h):
+		case h.Off:
+			if m.edition >= edition6 && m.mayHaveCertificateBeside(h, named, revoked) {
+				refusal, doubted = doubtsHost(h, named), true
+			}
+		case h.Unreachable && !named.Off || h.machine == "" || ipOf(h.Locator) != ipOf(named.Locator) || slices.Contains(revoked, h):
 		case h.machine != named.machine && comparableMachines(h.machine, named.machine): // the address has gone to another machine
 			return Outcome{}, false
 		case h.machine != named.machine || named.Off:
-			refusal, doubted = Refusal(WrongState, "host %q is at its address; if that is the same installation, revoke that host first, "+
-				"and otherwise first state that %q is off, and retire it", h.Name, named.Name), true
+			refusal, doubted = doubtsHost(h, named), true
 		}
 	}
 	return refusal, doubted
+}
+
+func doubtsHost(other, named *Host) Outcome {
+	return Refusal(WrongState, "host %q is at its address; if that is the same installation, revoke that host first, "+
+		"and otherwise first state that %q is off, and retire it", other.Name, named.Name)
 }
 
 // ambiguous refuses a name that is one machine's host's, and has been given to another by a token.
