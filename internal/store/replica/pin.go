@@ -59,6 +59,7 @@ func (c *Core) reviewPin() {
 	if pin.Phase == roster.Unpinned {
 		return
 	}
+	c.witnesses.meet(pin)
 	members := c.lastRoster()
 	_, returned := members.First(func(m roster.Member) bool { return m.Seated() && !pin.Has(m.Address) && c.alive(m) })
 	v := c.survey()
@@ -66,7 +67,7 @@ func (c *Core) reviewPin() {
 	if returned && members.Majority(c.alive) || vouched || pin.Phase == roster.Ending {
 		c.witnesses.breaking = max(c.witnesses.breaking, pin.Number)
 	}
-	if vouched || c.witnesses.haveBroken(pin) {
+	if vouched || c.isBroken(pin) {
 		c.logger.Info("commits no longer need all of the pinned replicas", "pinned", list(pin.Members), "vouched", vouched)
 		c.pinning.broken = pin
 	}
