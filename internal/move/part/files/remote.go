@@ -9,6 +9,8 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -189,6 +191,9 @@ func (r *remoteRecorder) heard() (history, error) {
 	for path, d := range record.Dirs {
 		h.dirs[path] = usedDir{names: d.Names, common: d.Common, systems: d.Systems}
 	}
+	if binary, err := ownBinary(); err == nil { // If that fails here, the binary could not open itself either.
+		h.dropRead(binary)
+	}
 	for _, m := range record.Blind {
 		h.blind = append(h.blind, watchedMount{Info: &m.Mount, blind: errors.New(m.Why)})
 	}
@@ -196,6 +201,42 @@ func (r *remoteRecorder) heard() (history, error) {
 		h.late = append(h.late, watchedMount{Info: &m.Mount, doubt: r.doubt(m)})
 	}
 	return h, nil
+}
+
+// ownBinary returns the path of the mover's binary. A library opens that as the mover starts among the program's processes,
+// before the recorder can be told to exclude it.
+var ownBinary = os.Executable
+
+// dropRead forgets that a file was read, by whichever path. It still counts if the program has changed it, or holds it.
+func (h history) dropRead(path string) {
+	parent, err := lstat(filepath.Dir(path))
+	if err != nil {
+		return // Nothing in a directory that has gone is carried or compared.
+	}
+	isParent := func(dir string) bool {
+		s, err := lstat(dir)
+		return err == nil && s.inode == parent.inode
+	}
+	name := filepath.Base(path)
+	for dir, d := range h.dirs {
+		if d.names[name]&^brought != read || !isParent(dir) {
+			continue
+		}
+		delete(d.names, name)
+		if len(d.names) == 0 {
+			delete(h.dirs, dir)
+		}
+	}
+	for dir, names := range h.settings {
+		i := slices.Index(names, name)
+		if i < 0 || !isParent(dir) {
+			continue
+		}
+		h.settings[dir] = slices.Delete(names, i, i+1)
+		if len(h.settings[dir]) == 0 {
+			delete(h.settings, dir)
+		}
+	}
 }
 
 func (r *remoteRecorder) doubt(m LateMount) func() error {

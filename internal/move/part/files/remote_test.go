@@ -28,22 +28,40 @@ func (l gobLink) Import(sent UseRecord) error {
 	return l.Recorder.Import(record)
 }
 
+// remote returns a site as a mover in another process has it.
+func remote(t *testing.T, s *site) *site {
+	r, err := RemoteRecorder(gobLink{s.task.Recorder})
+	must(t, err)
+	mover := *s
+	mover.task.Recorder = r
+	return &mover
+}
+
+func TestAMoversOwnBinaryIsNoFileThatTheProgramReads(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "", "bin/perch", "old", "bin/beside", "only a's", "data/perch", "a's")
+	fill(t, p.dir("b"), "bin/perch", "new")
+	fill(t, p.dir("c"), "bin/perch", "new", "data/perch", "c's")
+	ownBinary = func() (string, error) { return p.common + "/bin/perch", nil }
+	p.run("cat bin/perch")
+	must(t, carry(t, remote(t, p.at), remote(t, p.site("b"))))
+
+	p.at = p.site("a")
+	p.run("cat data/perch")
+	refused(t, carry(t, remote(t, p.at), remote(t, p.site("c"))), "differs")
+}
+
 func TestAMoverInAnotherProcessCarriesWhatTheRecorderHasHeard(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
 	p := travel(t, "volume", "volume/unopened", "kept")
-	remote := func(s *site) *site {
-		r, err := RemoteRecorder(gobLink{s.task.Recorder})
-		must(t, err)
-		mover := *s
-		mover.task.Recorder = r
-		return &mover
-	}
 	p.run(`printf mine >"$(printf 'not\377text')"`)
 	for _, machine := range []string{"b", "c"} { // the second move knows only what the first has brought
 		to := p.site(machine)
-		must(t, carry(t, remote(p.at), remote(to)))
+		must(t, carry(t, remote(t, p.at), remote(t, to)))
 		p.at = to
 		p.expect(machine, "not\377text", "mine", "volume/unopened", "kept")
 	}
