@@ -6,7 +6,6 @@ These are suspicions, from reading the code or from a single run. None has a scr
 
 None of these was run, unless it says so.
 
-- `Setbacks.Cold` sticks: once a target has refused a hurried cold move, the task stays cold though the deadline is put off.
 - A cold move that is still copying, with its task running, is not taken back when the deadline is lifted or cold moves are forbidden again.
 - An obstacle that passes by itself, such as an `exec` of a few seconds, uses up three tries in about 2 s, so the task goes cold with most of a deadline left. The manual allows that.
 - A target whose disk hangs is shunned for only 2 s after each failure of 30 s, so a drain with `--parallel 1` can pay that several times.
@@ -31,7 +30,6 @@ None of these was run, unless it says so.
 - **`holds-stopped-clusters-open-whole` failed once by chance,** at a load of 170, and its failing part passed when repeated. Its client ends after 30 s, and the last comparison then misses that task.
 - The fix for modules leaves `/usr/lib` out, which only its journal file says. The fix for directories leaves 0.7's programs as they were.
 - If the cluster's directory is replaced whole (by `mv`, or a link), a running program of root lists the new one. security.md says that it sees that empty. No script.
-- The binary's find needs no upgrade. With equal binaries, a target that lacks any other name of that directory refuses the program too (seen once).
 - From the code: a program whose input is a socket may move cold, and loses that input. `host off` of a checkpoint's keeper says nothing of the checkpoint.
 - `holds-standbys-checkpoint-resumes` failed in its set-up under a rig for mixed releases, so a standby's checkpoint across releases is untested.
 - Not tried: vouches, replacing replicas and revocations in mid-roll, cold moves under runc alone, and the guide's pages as a whole.

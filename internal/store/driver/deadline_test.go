@@ -284,3 +284,30 @@ func TestADeadlineThatWouldMissAHostIsRefused(t *testing.T) {
 	own.update(update)
 	whole.update(update)
 }
+
+func TestATaskIsTriedLiveAgainOnceItsDeadlineIsPutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		update   state.UpdateDrain
+		wantLive int
+	}{
+		"it is put off":                  {state.UpdateDrain{Deadline: new(time.Hour)}, 1},
+		"it is lifted, and cold allowed": {state.UpdateDrain{Deadline: new(time.Duration(0)), AllowCold: true}, 1},
+		"it is given again":              {state.UpdateDrain{Deadline: new(5 * time.Second)}, 0},
+	} {
+		r := newRig(t, 3, 1)
+		task := r.create(1, "h0")
+		r.allowCold()
+		r.spoil = func(addr.ID, *fakeHost) wire.Cause { return wire.CausePrepareFailed }
+		d := r.drain(state.StartDrain{Deadline: 5 * time.Second})
+		r.until(time.Second, func() bool { return len(d.of(state.MoveEnded)) > 0 && r.m.MoveOf(task) == nil })
+		if live, cold := d.tries(); live != 0 || cold != 1 {
+			t.Fatalf("%s: it began with %d live and %d cold tries", name, live, cold)
+		}
+		r.spoil = nil
+		d.update(c.update)
+		d.finish(1)
+		if live, _ := d.tries(); live != c.wantLive {
+			t.Errorf("%s: the task had %d live tries", name, live)
+		}
+	}
+}

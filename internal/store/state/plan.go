@@ -376,7 +376,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	if refusal, overruled := op.overruled(m, d); overruled {
 		return refusal
 	}
-	stallLimit := m.ownStallLimit(d)
+	stallLimit, deadline := m.ownStallLimit(d), d.Deadline
 	d.MaxStall = *cmp.Or(op.MaxStall, &d.MaxStall)
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
@@ -401,6 +401,8 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 			m.setTask(d, DrainTask{Step: t.Step, Planned: t.Planned})
 		}
 		changed = nil
+	} else if m.edition >= edition6 && deadline > 0 && (d.Deadline == 0 || d.Deadline > deadline+leastReprieve) {
+		changed = append(changed, m.forgetColdTries(d)...)
 	}
 	m.replanned(d, changed)
 	return Outcome{Status: Committed}

@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+)
 
 // A drain stops trying a task that has spoiled too many moves, since each may have frozen it. Failures that
 // say nothing about the task or the target's ability to run it, such as silence, are not counted.
@@ -144,4 +149,19 @@ func (m *Machine) HasUntriedHost(d *Drain, t DrainTask, fits func(*Host) bool) b
 // there, such as a file's path. The earliest move's failure always counts, so a drain still gives up on a broken host.
 func (m *Machine) arrivesBehindAnother(mv *Move) bool {
 	return m.edition >= edition4 && slices.ContainsFunc(m.Host(mv.To).moves, func(other *Move) bool { return other.To == mv.To && other.ID < mv.ID })
+}
+
+// A deadline counts as put off only by more than leastReprieve. Giving it again shifts it by the request's delay.
+const leastReprieve = 5 * time.Second
+
+// forgetColdTries lets the tasks whose cold moves have failed try a live one, since they may have gone cold only for want of time.
+func (m *Machine) forgetColdTries(d *Drain) (tasks []addr.ID) {
+	for _, t := range slices.Collect(d.Tasks()) {
+		if t.Cold {
+			m.setTask(d, DrainTask{Step: t.Step, Planned: t.Planned})
+			tasks = append(tasks, t.Task)
+		}
+	}
+	slices.Sort(tasks)
+	return tasks
 }
