@@ -42,6 +42,8 @@ type RouterStatus struct {
 	Process, Echo Process
 	// Known is a revision that it has for some time known of and lacked, or 0.
 	Known addr.Revision
+	// Leaderless is for how many whole seconds it has run without hearing a leader.
+	Leaderless uint32
 }
 
 // Type implements Message.
@@ -63,6 +65,7 @@ func (m *RouterStatus) code(c *coder) {
 		u64(c, &m.Process)
 		u64(c, &m.Echo)
 		u64(c, &m.Known)
+		later(c, func() { u32(c, &m.Leaderless) })
 	})
 }
 

@@ -44,6 +44,11 @@ func (d *Driver) outage(now time.Time) time.Duration {
 	if d.downtime != nil && d.downtime() > 0 {
 		believed += d.downtime() + now.Sub(s.since)
 	}
+	for _, r := range d.routers { // They may have run on while this replica's machine rebooted.
+		if r.Leaderless > 0 && now.Sub(r.heard) < routerSilence {
+			believed = max(believed, maxUnseen+time.Duration(r.Leaderless)*time.Second)
+		}
+	}
 	return max(now.Sub(s.since), min(now.Sub(s.stamp), believed))
 }
 
