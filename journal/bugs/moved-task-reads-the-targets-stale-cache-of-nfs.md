@@ -26,4 +26,6 @@
 
 That adds a round trip to the freeze for each 16 such files, and nothing if there are none. A target that cannot read its kernel's structures behaves as before.
 
+Dropping all names turned out to [wait for neighbours](neighbours-writes-to-a-share-freeze-an-arrival.md), so the freeze now usually refreshes every cached name instead.
+
 **Tests.** `TestATargetForgetsWhatItHasCachedOfAShare` and `TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test was not played again.

@@ -84,6 +84,8 @@ type place struct {
 	allocate func(f *os.File, start, length int64) error // as in a [Tree]
 	// written says that it has had a window, and inUse that another task reads it too.
 	written, inUse bool
+	// isThinned says that a round has looked at what is cached of a share.
+	isThinned bool
 }
 
 // stored returns where its files take room.

@@ -169,6 +169,13 @@ func TestWhatTheSourceHasCachedReachesASharesServer(t *testing.T) {
 }
 
 func TestATargetForgetsWhatItHasCachedOfAShare(t *testing.T) {
+	for _, others := range []int{0, mostNames} {
+		t.Run(fmt.Sprint(others, " other names"), func(t *testing.T) { forgetsCached(t, others) })
+	}
+}
+
+// forgetsCached has the target look for some more names during the copy.
+func forgetsCached(t *testing.T, others int) {
 	needs(t, "bindfs")
 	if !isolated(t) {
 		return
@@ -187,6 +194,9 @@ func TestATargetForgetsWhatItHasCachedOfAShare(t *testing.T) {
 	m := begin(a, b)
 	must(t, m.step(false))
 	look()
+	for n := range others {
+		_, _ = os.Stat(fmt.Sprint(b.dir, "/absent-", n))
+	}
 	shell(t, a.dir, "printf 2345 >>log; mv old new")
 	must(t, m.step(true))
 	if seen := look(); seen != "5 false true" {
@@ -220,6 +230,25 @@ func TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere(t *testing.T) {
 		t.Errorf("its size is %d at the target", seen.Size())
 	}
 	m.commit(t)
+}
+
+// To drop all names would wait for whatever the neighbour has written.
+func TestAFreezeLeavesANeighboursPartOfAShareAlone(t *testing.T) {
+	needs(t, "bindfs")
+	if !isolated(t) {
+		return
+	}
+	server := fill(t, t.TempDir(), "task/log", "1", "neighbour/db", "1")
+	a, b := pair(t, Tree{Kind: Bind})
+	share := t.TempDir()
+	mountShare(t, server+"/task", a.dir, "")
+	mountShare(t, server, share, ",attr_timeout=600,entry_timeout=600")
+	mount(t, share+"/task", b.dir, "", unix.MS_BIND, "")
+	_, err := os.Stat(share + "/neighbour/db")
+	must(t, err, os.Remove(server+"/neighbour/db"), carry(t, a, b))
+	if _, err := os.Stat(share + "/neighbour/db"); err != nil {
+		t.Error("the whole share's cache was dropped: ", err)
+	}
 }
 
 func TestAShareInsideAnArrivingTreeIsLeftAlone(t *testing.T) {

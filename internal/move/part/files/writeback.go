@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,63 +43,87 @@ func syncSystemOf(path string) error {
 	return errors.Join(syncFile(f, true), f.Close())
 }
 
+// The freeze asks the server about each name that the target has cached below a share. To drop them all is quicker if there are
+// many, but waits until all that any program has written to that share is on its server. So the first round drops them unless
+// they are few, and the freeze only if very many have come since.
+const fewNames, mostNames = 256, 4096
+
 // forgetCached makes the target's view of each share as new as the source's, once that has written back for the last time. A task
 // has always seen its own writes, but this machine may remember a name or a size from before them.
 func (r *Receiver) forgetCached() error {
-	done, inUse := map[string]bool{}, map[string]status{}
+	var stale []cachedName
 	for _, p := range r.places {
-		if !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) {
+		if !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) || p.isThinned && !r.final {
 			continue
 		}
-		mounts, err := r.mounts()
+		p.isThinned = true
+		names, err := r.thinCache(p)
 		if err != nil {
-			return err
+			return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
 		}
-		top, err := statAt(atCwd, p.path, cachedOnly)
-		if displaced(err) { // A program has removed that directory.
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		mount := mounts.of(top)
-		if !cachesByTime(mount.FSType) {
-			continue
-		}
-		if !r.final {
-			inodes.LoadNames()
-			return nil
-		}
-		if !done[mount.Mountpoint] {
-			if err := dropNames(mount.Mountpoint); err != nil {
-				return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
-			}
-			done[mount.Mountpoint] = true
-		}
-		// The names that have stayed are in use: the place's own, and those of the files that other processes have open.
-		names, _ := inodes.CachedNames(p.path) // On a kernel that cannot list them, they stay stale until the cache's timeout.
-		for _, name := range append(names, ".") {
-			inUse[filepath.Join(p.path, name)] = top
-		}
+		stale = append(stale, names...)
 	}
-	refresh(inUse)
+	if !r.final {
+		return nil
+	}
+	const atOnce = 16 // Each costs a round trip.
+	var jobs errgroup.Group
+	jobs.SetLimit(atOnce)
+	for _, name := range stale {
+		jobs.Go(func() error { return withRights(name.share, name.refresh) })
+	}
+	_ = jobs.Wait() // A file may have been removed, or be another user's.
 	return nil
 }
 
-// refresh asks the server for the attributes of some paths. Each comes with a directory as whose owner it may be reached.
-func refresh(paths map[string]status) {
-	const atOnce = 16 // Each costs a round trip in the freeze.
-	var jobs errgroup.Group
-	jobs.SetLimit(atOnce)
-	for path, dir := range paths {
-		jobs.Go(func() error {
-			return withRights(dir, func() error {
-				const flags = unix.AT_STATX_FORCE_SYNC | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
-				return unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_BASIC_STATS, new(unix.Statx_t))
-			})
-		})
+// thinCache drops the names that are cached for a shared place if they are too many, and returns those that stay.
+func (r *Receiver) thinCache(p *place) (all []cachedName, _ error) {
+	mounts, err := r.mounts()
+	if err != nil {
+		return nil, err
 	}
-	_ = jobs.Wait() // A file may have been removed, or be another user's.
+	top, err := statAt(atCwd, p.path, cachedOnly)
+	if err != nil {
+		return nil, unlessDisplaced(err) // A program has removed that directory.
+	}
+	mount := mounts.of(top)
+	if !cachesByTime(mount.FSType) {
+		return nil, nil
+	}
+	limit := fewNames
+	if r.final {
+		limit = mostNames
+	}
+	names, err := inodes.CachedNames(p.path, limit)
+	if err != nil || len(names) >= limit {
+		if err := dropNames(mount.Mountpoint); err != nil {
+			return nil, err
+		}
+		names, _ = inodes.CachedNames(p.path, math.MaxInt) // These are in use. If they cannot be listed, they stay until their timeout.
+	}
+	for _, name := range append(names, ".") {
+		all = append(all, cachedName{filepath.Join(p.path, name), top, strings.HasPrefix(mount.FSType, "fuse")})
+	}
+	return all, nil
+}
+
+// A cachedName is a path of which the target remembers the attributes, or that it is absent.
+type cachedName struct {
+	path string
+	// share is the directory as whose owner it may be reached.
+	share  status
+	isFUSE bool
+}
+
+// refresh asks the server. NFS doubts a name by itself once its directory has been refreshed.
+func (n cachedName) refresh() error {
+	if n.isFUSE {
+		// FUSE looks a name up afresh only if that is about to be made. This makes nothing, since no directory can be linked.
+		_ = unix.Link("/", n.path)
+	}
+	// The server sends all attributes. To ask NFS for the times would first write back the file's dirty pages.
+	const flags = unix.AT_STATX_FORCE_SYNC | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
+	return unix.Statx(unix.AT_FDCWD, n.path, flags, unix.STATX_SIZE, new(unix.Statx_t))
 }
 
 // cachesByTime is true of the file systems that believe their caches for a while, without asking a server.
