@@ -12,6 +12,7 @@ An area gets its `anon_vma` at its first write, or by merging, and never changes
 | Standby | It mapped each part by itself. The last part merged with an older neighbour, and so took another `anon_vma` than the first. | The source sends each area's `anon_vma` and offset. The parts of one family are mapped as one, written once, and then divided. |
 | Standby | The order of pages, or a neighbour that `mremap` had moved in the source, could still set parts apart. | After the pages of each round that changed areas, the standby's own are read back. A family with two `anon_vma`s is mapped again, with its pages. |
 | Standby | A change of advice mapped the part afresh, and sent its pages again. | It is one `madvise`. |
+| Standby | It mapped each private piece of a file by itself (`standby-keeps-a-files-private-pieces-apart`). | Writable pieces are mapped as one with those between them, unless one of those is code, or is closed and has over 64 MiB. |
 | CRIU, copied ahead | A closed part of under 64 KiB was left to CRIU, and its neighbours came from the arena, with other offsets. | A run takes in all the closed areas that touch it. |
 | CRIU alone | It maps a closed part that has no pages as closed, so the two sides are written apart. This needs no rounds, and nobody had seen it. | Such a part is mapped open, and closed before the task runs. |
 
@@ -20,6 +21,9 @@ An area gets its `anon_vma` at its first write, or by merging, and never changes
 **Tests.** `divided.h` keeps dividing areas in eight ways during a move. It is the rows `new-divided-areas` of the standby's `TestEachKindIsCarriedInAContainer`, and `divided_areas` and `new_divided_areas` of `TestStateIsCarried`. All three fail without the fixes.
 
 **What is left under CRIU.** A closed part stays apart if it has over 64 GiB, or over 64 MiB in a process that is not copied ahead and without `MAP_NORESERVE`. By reading, so does a family of which only some parts have the bounds of a child's or a parent's areas, since CRIU maps those elsewhere first.
+
+Both bounds can be moved, but not removed. To have one `anon_vma`, the parts must once have been one open area. Without `MAP_NORESERVE`, the kernel charges all of that as committed memory, and refuses it if the host has less.
+And all that is copied ahead must fit one arena of 16 TiB, where each Node process reserves up to 1 TiB. A bound that counted what is left of the arena has not been tried.
 
 ## The two failures under faults
 

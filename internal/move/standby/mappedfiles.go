@@ -297,7 +297,7 @@ func mapByPath(t *Standby, path string, areas []area, prepare func(fd uint64)) e
 		return err
 	}
 	prepare(fd)
-	if err := keepingPages(t, areas, func(a area) { mapArea(t, a, int(fd)) }); err != nil {
+	if err := keepingAllPages(t, areas, func() { mapPieces(t, areas, int(fd)) }); err != nil {
 		return err
 	}
 	_, err = t.stub.call(t.founder, unix.SYS_CLOSE, fd)

@@ -76,18 +76,56 @@ func (f family) mapAfresh(t *Standby, isBound func(*area) bool) {
 	case len(bound) == 1 && bound[0].isWritable(): // It takes a neighbour's anon_vma only once it has all its flags.
 		mapArea(t, bound[0], noFile)
 	case len(bound) > 0:
-		bound.mapAsOne(t)
+		bound.mapAsOne(t, noFile)
 	}
 }
 
-func (f family) mapAsOne(t *Standby) {
-	whole := area{Span: f.span(), Flags: f[0].Flags}
+// mapPieces adds the calls that map the areas of one file, which are in order. Writable private pieces that a program has divided
+// by mprotect begin as one, so that they can be one again.
+func mapPieces(t *Standby, areas []area, fd int) {
+	for len(areas) > 0 {
+		count := countDivided(areas)
+		if count == 1 {
+			mapArea(t, areas[0], fd)
+		} else {
+			family(areas[:count]).mapAsOne(t, fd)
+		}
+		areas = areas[count:]
+	}
+}
+
+// largestOpened bounds a closed piece of a file that counts as committed memory once it has been open.
+const largestOpened = 64 << 20
+
+// countDivided returns how many of a file's areas reach from the first to the last writable one that continues it, or else 1.
+func countDivided(areas []area) (count int) {
+	first := areas[0]
+	if first.isShared() || !first.isWritable() {
+		return 1
+	}
+	count = 1
+	for i, a := range areas {
+		touches := i == 0 || a.Start == areas[i-1].End
+		isAlike := a.Base == first.Base && (a.Flags^first.Flags)&^vmChangeable == 0
+		mayOpen := a.Flags&unix.PROT_EXEC == 0 && (a.mayMergeWithWritten() || a.Size() <= largestOpened) // SELinux may forbid written code.
+		if !touches || !isAlike || !mayOpen {
+			break
+		}
+		if a.isWritable() {
+			count = i + 1
+		}
+	}
+	return count
+}
+
+func (f family) mapAsOne(t *Standby, fd int) {
+	whole := area{Span: f.span(), Flags: f[0].Flags, Base: f[0].Base}
 	for _, a := range f {
 		whole.Flags &= a.Flags
 	}
 	whole = whole.opened()
 	whole.Flags &^= vmLocks
-	mapArea(t, whole, noFile)
+	mapArea(t, whole, fd)
 	giveAnonVMA(t, whole)
 	for _, a := range f {
 		advise(t, a, whole.Flags)
