@@ -54,6 +54,8 @@ type standbyHost interface {
 	standbyTarget(tree Tree) standbyTarget
 	// checkUnchanged fails if the task has other limits than at the move's start, or has been joined by other processes.
 	checkUnchanged(t mover.Task) error
+	// checkCgroupsUnchanged is the quick part of that.
+	checkCgroupsUnchanged() error
 	// isPrivileged reports whether the task itself could change those, or its network.
 	isPrivileged() bool
 }

@@ -102,7 +102,8 @@ var limits = []limit{
 var unifiedLimits = []setting{
 	{"memory.high", "max"}, {"memory.min", "0"}, {"memory.swap.high", "max"}, {"memory.zswap.max", "max"}, {"memory.zswap.writeback", "1"},
 	{"memory.oom.group", "0"}, {"cpu.max.burst", "0"}, {"cpu.uclamp.min", "0.00"}, {"cpu.uclamp.max", "max"}, {"io.weight", "default 100"},
-	{"cgroup.max.depth", "max"}, {"cgroup.max.descendants", "max"},
+	{"cgroup.max.depth", "max"}, {"cgroup.max.descendants", "max"}, {"cpu.idle", "0"}, {"io.latency", ""},
+	{"hugetlb.2MB.max", "max"}, {"hugetlb.2MB.rsvd.max", "max"}, {"hugetlb.1GB.max", "max"}, {"hugetlb.1GB.rsvd.max", "max"},
 }
 
 // cgroups has the directories of a container's own cgroups, by controller. That of version 2 has no name.
@@ -192,6 +193,15 @@ func (b bundle) checkLimitsUnchanged(pid int) error {
 	return err
 }
 
+func (c *Container) checkCgroupsUnchanged() error {
+	return c.each(func(m *member) error {
+		if err := m.checkLimitsUnchanged(m.root); err != nil {
+			return err
+		}
+		return m.checkStillNoInnerCgroup()
+	})
+}
+
 // takeLimits gives an engine's container the limits that its source has now. A pod's twin keeps its own, since kubelet has made
 // those from the pod's spec and reports them. They differ if a resize was still pending at the source.
 func (m *member) takeLimits(source bundle) error {
@@ -271,9 +281,16 @@ func (c cgroups) copyUnifiedTo(resources map[string]any) error {
 		if err != nil {
 			return err
 		}
+		if value == unlimited { // A limit on huge pages that has never been set reads so.
+			value, unusual = "max", false
+		}
 		if unusual || unified[s.file] != nil {
 			object(resources, "unified")[s.file] = value
 		}
+	}
+	if unified, _ := resources["unified"].(map[string]any); unified["cpu.idle"] == "1" { // Linux then refuses any weight.
+		delete(unified, "cpu.weight")
+		delete(object(resources, "cpu"), "shares")
 	}
 	return nil
 }

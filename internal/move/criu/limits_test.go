@@ -62,6 +62,10 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 			"io.max": "8:0 rbps=max wbps=7 riops=5 wiops=max"},
 		`{"blockIO":{"throttleReadIOPSDevice":[{"major":8,"minor":0,"rate":5}],"throttleWriteBpsDevice":[{"major":8,"minor":0,"rate":7}]},` +
 			`"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"memory.high":"200","memory.min":"20","memory.zswap.max":"10"}}`,
+	}, {
+		[]string{""},
+		map[string]string{"cpu.idle": "1", "cpu.weight": "0", "io.latency": "8:0 target=75", "hugetlb.2MB.max": "4194304", "hugetlb.1GB.max": unlimited},
+		`{"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"cpu.idle":"1","hugetlb.2MB.max":"4194304","io.latency":"8:0 target=75"}}`,
 	}} {
 		dir, groups := t.TempDir(), cgroups{}
 		for _, name := range c.controllers {
@@ -81,11 +85,11 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 
 func TestEveryLimitOfVersion2IsCopied(t *testing.T) {
 	dir, resources := t.TempDir(), map[string]any{}
-	must(0, os.WriteFile(dir+"/cpu.idle", []byte("1\n"), 0o600))
+	must(0, os.WriteFile(dir+"/misc.max", []byte("sev 1\n"), 0o600))
 	must(0, cgroups{"": dir}.copyTo(resources))
 	var symptom error
 	if len(resources) == 0 {
-		symptom = errors.New("cpu.idle is dropped")
+		symptom = errors.New("misc.max is dropped")
 	}
 	known.Fails(t, "move-drops-memory-high-and-limits-on-disks", symptom)
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"perch.example/perch/internal/net/netrules"
 	"perch.example/perch/mover"
 	"perch.example/perch/tests/known"
 )
@@ -18,10 +19,28 @@ type changedWorkload struct {
 
 func (changedWorkload) checkUnchanged(mover.Task) error { return errors.New("its limits have changed") }
 
+func (changedWorkload) checkCgroupsUnchanged() error { return errors.New("its limits have changed") }
+
 func TestAFreezeSeesLimitsThatChangedJustAfterItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &Pipeline{workload: changedWorkload{}}
-		p.outskirts.sentAt = time.Now()
+		p := &Pipeline{workload: changedWorkload{}, inside: true}
+		p.outskirts = outskirts{sentAt: time.Now(), news: new(netrules.News)}
+		time.Sleep(50 * time.Millisecond)
+		if p.sendOutskirts(mover.Task{}, nil) == nil {
+			t.Error("the freeze went on")
+		}
+	})
+}
+
+// A joinedWorkload has changed in a way that leaves no sign, as when another container has joined its namespace.
+type joinedWorkload struct{ changedWorkload }
+
+func (joinedWorkload) checkCgroupsUnchanged() error { return nil }
+
+func TestAFreezeSeesAChangeThatLeavesNoSign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &Pipeline{workload: joinedWorkload{}, inside: true}
+		p.outskirts = outskirts{sentAt: time.Now(), news: new(netrules.News)}
 		time.Sleep(50 * time.Millisecond)
 		var symptom error
 		if p.sendOutskirts(mover.Task{}, nil) == nil {

@@ -102,9 +102,13 @@ func readSetting(name string, fd, size int) string {
 // awaitNetworkLock comes before a read of a setting. Linux takes its one lock on all networks for two of them, and spins
 // until it has that, which took 150 ms of a core for each move in a drain. A question about a link sleeps instead.
 func awaitNetworkLock(name string) {
-	if base := path.Base(name); base == "addr_gen_mode" || base == "stable_secret" {
+	if takesNetworkLock(name) {
 		_, _ = netlink.LinkByIndex(loopbackIndex)
 	}
+}
+
+func takesNetworkLock(name string) bool {
+	return strings.HasSuffix(name, "/addr_gen_mode") || strings.HasSuffix(name, "/stable_secret")
 }
 
 func (w settingsWatch) values() Settings {
@@ -116,9 +120,19 @@ func (w settingsWatch) values() Settings {
 }
 
 // changed runs in the watch's namespace.
-func (w settingsWatch) changed() bool {
-	return slices.ContainsFunc(w, func(s watchedSetting) bool { return readSetting(s.name, s.fd, len(s.value)+1) != s.value })
+func (w settingsWatch) changed() bool { return slices.ContainsFunc(w, watchedSetting.changed) }
+
+// checkUnlocked does too, and leaves out the settings that would wait for other namespaces.
+func (w settingsWatch) checkUnlocked() error {
+	for _, s := range w {
+		if !takesNetworkLock(s.name) && s.changed() {
+			return fmt.Errorf("%s has changed", s.name)
+		}
+	}
+	return nil
 }
+
+func (s watchedSetting) changed() bool { return readSetting(s.name, s.fd, len(s.value)+1) != s.value }
 
 func (w *settingsWatch) close() {
 	for _, s := range *w {

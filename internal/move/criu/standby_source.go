@@ -18,6 +18,7 @@ import (
 	"perch.example/perch/internal/move/part/precopy"
 	"perch.example/perch/internal/move/part/sqlite"
 	"perch.example/perch/internal/move/standby"
+	"perch.example/perch/internal/net/netrules"
 	"perch.example/perch/mover"
 )
 
@@ -52,6 +53,8 @@ type standbyDeparture struct {
 	segments []int
 	// awaitMemory is set in the freeze, and returns once readyMemory has.
 	awaitMemory func() error
+	// news is of the task's network. Only the first tree's listens.
+	news netrules.News
 	// out is where the source writes, which is another stream in each part of the move.
 	out struct{ io.Writer }
 }
@@ -95,6 +98,7 @@ func (all departures) close() {
 			d.source.Close()
 		}
 		d.workload.close()
+		d.news.Close()
 	}
 }
 

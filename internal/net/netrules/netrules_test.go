@@ -176,3 +176,22 @@ func TestARouteIsTheSameOnceItsDeviceHasBeenSet(t *testing.T) {
 		}
 	})
 }
+
+func TestNewsHearsOfEachChange(t *testing.T) {
+	for _, change := range []string{
+		"ip link set perch0 mtu 1300", "ip -6 route add fd00:1::/64 dev perch0", "ip rule add fwmark 1 table 7",
+		"ip address add 192.0.2.1/32 dev lo", "nft add table inet mine",
+	} {
+		inTask(t, 7, func() {
+			var news News
+			defer news.Close()
+			if err := news.Listen(); err != nil {
+				t.Error(err)
+			}
+			shell(t, change)
+			if !news.Any() {
+				t.Errorf("it has not heard of %q", change)
+			}
+		})
+	}
+}
