@@ -62,6 +62,34 @@ func TestASegmentOfNoMoreUseIsNeverSentAgain(t *testing.T) {
 	}
 }
 
+// The socket would answer with an acknowledgement that is numbered after its request, which a listener with SYN cookies resets.
+func TestARepeatedSYNACKReachesNoSocketWhoseRequestIsKept(t *testing.T) {
+	syn, request := tcpSegment(7, flagSYN, 999, 0, ""), tcpSegment(7, flagACK, 1000, 1, "request")
+	for name, c := range map[string]struct {
+		kept  []string
+		ack   uint32
+		times int
+	}{
+		"the request is kept":            {[]string{request}, 1000, 0},
+		"the SYN is still kept too":      {[]string{syn, request}, 1000, 0},
+		"only the SYN is kept":           {[]string{syn}, 1000, 1},
+		"the SYN has data of Fast Open":  {[]string{syn + "request"}, 1000, 1},
+		"it is for another connection's": {[]string{request}, 9000, 1},
+	} {
+		r := trustingRig(t)
+		r.cutOff(hostC)
+		for _, segment := range c.kept {
+			r.say(betweenTasks(segment))
+		}
+		r.run(100 * time.Millisecond)
+		r.reply(betweenTasks(tcpSegment(7, flagSYN|flagACK, 0, c.ack, "accepted")))
+		r.run(100 * time.Millisecond)
+		if n := r.heard(peer, "accepted"); n != c.times {
+			t.Errorf("%s, and the answer came %d times", name, n)
+		}
+	}
+}
+
 func TestWhatADeadGatewayWasSentIsForgottenOnceItIsAcknowledged(t *testing.T) {
 	r, heard := withGateways(t)
 	dead, _ := heard("first")

@@ -25,6 +25,7 @@ type connection struct {
 	ended   bool   // it is no longer in slot.connections
 
 	firstIsSYN bool   // and without ACK, so it is a client's
+	isOpen     bool   // a segment other than a SYN has been kept, so the socket has finished its handshake
 	heard      uint32 // an outside client's latest acknowledgement
 	hasHeard   bool
 }
@@ -77,6 +78,7 @@ func (c *packet) joinConnection(p *peer) {
 		conn.acked = h.Seq
 	}
 	conn.packets++
+	conn.isOpen = conn.isOpen || !h.Has(segment.SYN)
 	c.connection, c.end = conn, h.End
 }
 
@@ -101,22 +103,36 @@ func (c *packet) free() {
 	packetPool.Put(c)
 }
 
-// noteAnswer takes each payload that a task is given.
-func (t *slot) noteAnswer(from addr.ID, payload []byte) {
+// noteAnswer takes each payload that comes for a task, and reports whether the task may be given it.
+func (t *slot) noteAnswer(from addr.ID, payload []byte) (deliver bool) {
 	if t.connections.Len() == 0 {
-		return
+		return true
 	}
 	h, isTCP := wire.TCPHeaderOf(payload)
 	if !isTCP {
-		return
+		return true
 	}
 	switch conn := t.connections.Get(keyOf(from, wire.WayOf(payload) == wire.Inward, payload, h.To, h.From)); {
 	case conn == nil:
 	case h.Has(segment.RST):
 		conn.end()
+	case h.Has(segment.SYN) && h.Has(segment.ACK) && conn.isPastHandshake(h.Ack):
+		// The socket would number its answer after its data, and a listener that has only a cookie would reset it. The data that
+		// is kept here ends the handshake too.
+		return false
 	case h.Has(segment.ACK) && segment.Before(conn.acked, h.Ack):
 		conn.acked = h.Ack
 	}
+	return true
+}
+
+// isPastHandshake reports whether the socket has sent data that starts at the number which a SYN-ACK acknowledges.
+func (conn *connection) isPastHandshake(ack uint32) bool {
+	start := conn.first
+	if conn.firstIsSYN {
+		start++
+	}
+	return conn.isOpen && ack == start && !segment.Before(start, conn.acked)
 }
 
 // obsolete reports whether the packet is a segment that has been acknowledged, or whose connection has been reset or replaced.

@@ -144,7 +144,9 @@ func (l *Lane) handOver(now time.Time, p *peer, epoch uint32, number tick, paylo
 	t := p.slot
 	t.countIn(p, payload)
 	t.watchIn(p)
-	t.noteAnswer(p.id, payload)
+	if !t.noteAnswer(p.id, payload) {
+		return
+	}
 	t.unanswered.noteAnswer(payload)
 	p.noteData(payload)
 	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {
