@@ -31,7 +31,7 @@ A bug is listed under its row's name, unless the row gives another.
 | divided-area-stays-apart | [its fix](bugs/move-keeps-a-divided-area-apart.md) | Listed. `move-keeps-a-large-closed-part-apart` and `standby-keeps-a-files-private-pieces-apart`. Forked families were not played. |
 | deep-handler-reads-a-wrong-clock | [its fix](bugs/clock-read-under-a-handler.md) | Listed. `deep-handler-moves-with-half-a-clock-reading` shows that the move is not refused. The wrong reading itself takes two kernels. |
 | call-fails-after-a-move | [standby-connections](standby-connections.md), [standby-threads](standby-threads.md) | Listed as `connect-under-a-handler-fails-after-a-move`, with that script. A tracer's death within a burst's few microseconds was not played. |
-| link-news-is-dropped | [its fix](bugs/agents-restart-leaves-a-link-watcher-unmovable.md) | Listed. `killed-mover-drops-link-news`. |
+| link-news-is-dropped | [its fix](bugs/agents-restart-leaves-a-link-watcher-unmovable.md) | [Fixed](bugs/link-news-is-dropped.md). |
 | other-sqlite-vfs-is-misled | [file-identity](file-identity.md) | A case of `files-get-new-inode-numbers`, which is listed. No harm to Chromium is known, and none was looked for. |
 | projected-path-vanishes | [independent-test-of-pods](independent-test-of-pods.md) | Listed. The script of that name. |
 | probe-standby-passes-everything | [the manual](../docs/reference/kubernetes.md#probes) | Listed as `probe-standby-makes-an-unready-pod-ready`. `probe-standby-makes-an-unseen-pod-ready` and `probe-standby-makes-a-frozen-pod-ready`. |

@@ -17,6 +17,6 @@
 Each such message gives the device's whole state, so the last says all that still holds. The answer to `RTM_GETLINK` is the same message, from the kernel. The source's socket asks as soon as the dump has ended, and the copy's after its restore.
 So a program finds one message where it had several. A message of any other kind still ends the freeze, now with a plain reason.
 
-If the mover dies during the dump, or the target runs 0.6, the message is not put back.
+If the mover dies during the dump, [the next one puts the message back](link-news-is-dropped.md).
 
 **Tests.** `TestUnreadNewsOfTheCarrierBecomeOneMessage`, and the script of this name. **Cost.** One more file of `/proc` is read in the freeze.

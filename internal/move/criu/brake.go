@@ -51,6 +51,8 @@ type brakeNote struct {
 	Places  []usedPlace  `json:",omitempty"`
 	// Services are disconnected for the dump.
 	Services []service `json:",omitempty"`
+	// LinkNews are taken out for the dump.
+	LinkNews []linkNews `json:",omitempty"`
 	// EOFs are the masters of pseudo-terminals whose end-of-file character the dump takes.
 	EOFs  []int         `json:",omitempty"`
 	Stops []waitingStop `json:",omitempty"`
@@ -99,7 +101,8 @@ func (b *brake) merge(n brakeNote) {
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
 		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
-		append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...), n.Continued || old.Continued, cmp.Or(n.Limit, old.Limit),
+		append(old.LinkNews, n.LinkNews...), append(old.EOFs, n.EOFs...), append(old.Stops, n.Stops...),
+		n.Continued || old.Continued, cmp.Or(n.Limit, old.Limit),
 	}
 }
 
@@ -547,6 +550,9 @@ func (n *brakeNote) restore(root int) error {
 			_, err := unix.Seek(fd, p.Place, io.SeekStart)
 			return err
 		}))
+	}
+	for _, news := range n.LinkNews {
+		err = errors.Join(err, borrow(n.PID, news.FD, news.putBackIfTaken))
 	}
 	for _, s := range n.Services {
 		_ = borrow(n.PID, s.FD, func(fd int) error { return connectIn(Tree{Root: root, Container: true}, fd, s.Path) }) // or it has gone

@@ -20,6 +20,14 @@ type linkNews struct {
 	Device      string
 }
 
+// putBackIfTaken is for a mover that takes over, and cannot know how far the last one came.
+func (n linkNews) putBackIfTaken(fd int) error {
+	if events, err := poll(fd, unix.POLLIN); err != nil || events != 0 {
+		return err
+	}
+	return askForLink(fd, n.Device)
+}
+
 // takeLinkNews is for a tree that cannot run. Whatever its error, putBack must follow the dump.
 func takeLinkNews(tree Tree) (all []linkNews, putBack func() error, err error) {
 	devices := map[int]string{} // by copies of the descriptors, whose numbers a program may reuse if its dump fails
@@ -43,12 +51,16 @@ func takeLinkNews(tree Tree) (all []linkNews, putBack func() error, err error) {
 			if err != nil || device == "" {
 				return errors.Join(err, errUnreadNetlink)
 			}
+			news := linkNews{d.process.ownID, d.number, device}
+			if err := tree.brake.note(brakeNote{PID: d.pid, LinkNews: []linkNews{news}}); err != nil {
+				return err
+			}
 			kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 			if err != nil {
 				return os.NewSyscallError("fcntl", err)
 			}
 			devices[kept] = device
-			all = append(all, linkNews{d.process.ownID, d.number, device})
+			all = append(all, news)
 			return dropLinkNews(fd, device)
 		})
 	})

@@ -24,7 +24,7 @@ func TestUnreadNewsOfTheCarrierBecomeOneMessage(t *testing.T) {
 		subscriber := os.NewFile(uintptr(fd), "subscriber")
 		defer subscriber.Close()
 		must(0, unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK}))
-		tree := Tree{Root: holder(t, subscriber)}
+		tree := Tree{Root: holder(t, subscriber), brake: new(brake)}
 		agent := attachAgent()
 		defer agent.Close()
 		await(fd, unix.POLLIN)
@@ -35,6 +35,12 @@ func TestUnreadNewsOfTheCarrierBecomeOneMessage(t *testing.T) {
 			}
 			must(0, putBack())
 		}
+		// The next mover goes by the notes, of which there are now three.
+		_, _, err := takeLinkNews(tree)
+		must(0, err)
+		for _, news := range tree.brake.noted(tree.Root).LinkNews {
+			must(0, borrow(tree.Root, news.FD, news.putBackIfTaken))
+		}
 		buffer := make([]byte, 8<<10)
 		n, from, err := unix.Recvfrom(fd, buffer, unix.MSG_DONTWAIT)
 		must(0, err)
@@ -42,6 +48,9 @@ func TestUnreadNewsOfTheCarrierBecomeOneMessage(t *testing.T) {
 		link := (*unix.IfInfomsg)(unsafe.Pointer(&message.Data[0]))
 		if message.Header.Type != unix.RTM_NEWLINK || from.(*unix.SockaddrNetlink).Pid != 0 || link.Flags&unix.IFF_LOWER_UP == 0 {
 			t.Errorf("the program reads %+v with %+v", message.Header, link)
+		}
+		if must(poll(fd, unix.POLLIN)) != 0 {
+			t.Error("it has a second message")
 		}
 
 		shell(t, "ip link set lo alias other; ip link set lo promisc on")
