@@ -28,7 +28,20 @@ A task whose files the kernel also holds, as an io_uring's registered files, pay
 Containers' mounts are still read from `/proc`, for each mount namespace.
 
 **What no look cures.** A process may open the file after the freeze has asked. Its writes then reach the stale copy, exactly as those of a process that opens it a moment after the commit. A move back refuses to replace that copy.
-That keeps `late-writer-is-still-missed` open, and `TestAWriterThatComesAfterTheFreezesLookLosesNothing` shows it. A later look only moves the instant. What is left to try is to make the source's copy immutable, so that such a writer fails. Every user would then have to undo that to delete it.
+That keeps `late-writer-is-still-missed` open, and `TestAWriterThatComesAfterTheFreezesLookLosesNothing` shows it. A later look only moves the instant.
+
+**The attempt to make such a writer fail.** A script without Perch set the immutable flag on 10,000 files of an ext4 disk, as a freeze would on the source's copy.
+
+| Then | Result |
+|---|---|
+| The flags' cost | 6.5 µs of a core for each file, so 65 ms of that freeze, and as much again before an aborted task could run |
+| A writer appends to a file, or renames another over it | It fails, as it should. |
+| A writer makes a new file there | It succeeds, unless the directory is immutable too. A program's directory can be one that others use, such as `/tmp`. |
+| An operator deletes the stale copy | `rm -rf` fails for each file, even as root. |
+
+The flag is on the disk. So a source that lost power in the freeze would come back with the task's only files unwritable, and no process left to clear them. That is worse than the bug, and it was not built.
+
+Nor can any other guard be right. After the move, the path on the source is free for any use, such as a new task's. A process that opens it then makes the same calls whether it means the moved task's file or its own.
 
 **Tests.** That test, `TestATasksOwnWritersCostNoSearch`, `TestAWriterThatSharesTheTasksOpenIsSeen`, `TestAWriterThatIsHandedTheTasksOpenLateIsSeen`, `TestAWriterThatNoProcessShowsIsSeenInTheFreeze`, and those of package `inodes`.
 The last that is named failed at first: on a machine with few processes, a search was always "quicker", and so the kernel was never asked. Hence the floor of 2,000 files.

@@ -84,7 +84,7 @@ func TestARingMovesHoweverManyRequestsItHasServed(t *testing.T) {
 }
 
 func TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove(t *testing.T) {
-	newKeeper(t, "familys_late_flock").expectLost("criu-parts-a-mapping-from-its-descriptor")
+	newKeeper(t, "large_forked_late_flock").expectLost("criu-parts-a-mapping-from-its-descriptor")
 }
 
 func TestAnAreaThatWasCopiedAheadTakesInANewMapping(t *testing.T) {

@@ -50,7 +50,7 @@ func TestStateIsCarried(t *testing.T) {
 		linked_file linked_and_removed_file unlinkable_file unnamed_of_time_zero replaced_mappings closed_listener
 		flock_outlasts_close range_outlasts_close private_flock childs_mapping_keeps_flock random_reads robust_mutex
 		failed_children continued_child numa_policies login_keyring
-		late_flock written_private_flock counted_ticks alarm_beside_timer timers_of_one_signal chosen_mtu`) {
+		late_flock familys_late_flock forked_late_flock written_private_flock counted_ticks alarm_beside_timer timers_of_one_signal chosen_mtu`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {

@@ -1,8 +1,11 @@
 package criu
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -65,13 +68,12 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		// Forked processes would each get a copy of the written pages that they share, which is worth it only for a lock that is held.
 		if len(children) > 0 && !m.Shared && m.HasOwnPages {
-			locks, err := s.hidden().FileAt(m.File).Locks()
+			isWorth, err := s.isWorthJoining(m)
 			if err != nil {
 				return nil, err
 			}
-			if locks == nil {
+			if !isWorth {
 				continue
 			}
 		}
@@ -82,6 +84,44 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 		all = append(all, joinedMapping{m.Span, holder})
 	}
 	return all, nil
+}
+
+// mostUnshared is the bytes by which a family may grow, so that one of its mappings keeps a lock that has yet to be taken.
+const mostUnshared = 1 << 20
+
+// isWorthJoining is for a family's private mapping that has been written. Each process would get its own copy of the written pages
+// that they share, so those must be few, unless a lock is held. A copy that has been joined shares none, and so gives the same answer.
+func (s subject) isWorthJoining(m precopy.Mapping) (bool, error) {
+	locks, err := s.hidden().FileAt(m.File).Locks()
+	if err != nil || locks != nil || s.view.tree.targetOf07 {
+		return locks != nil, err
+	}
+	shared, err := countShared(s.pid, m.Span)
+	return shared*uint64(len(s.view.tree.still)) <= mostUnshared, err
+}
+
+// countShared returns the bytes of a private mapping's written pages that another process has too.
+func countShared(pid int, span precopy.Span) (shared uint64, _ error) {
+	const entrySize, present, exclusive = 8, 1 << 63, 1 << 56
+	pageSize := uint64(os.Getpagesize())
+	pagemap, err := os.Open(procPath(pid, fmt.Sprintf("task/%d/pagemap", pid))) // The dump may have covered the process's own.
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = pagemap.Close() }()
+	written, err := precopy.Filled(pagemap, span)
+	for _, run := range written {
+		entries := make([]byte, run.Size()/pageSize*entrySize)
+		if _, err := pagemap.ReadAt(entries, int64(run.Start/pageSize*entrySize)); err != nil {
+			return 0, err
+		}
+		for entry := range slices.Chunk(entries, entrySize) {
+			if binary.NativeEndian.Uint64(entry)&(present|exclusive) == present {
+				shared += pageSize
+			}
+		}
+	}
+	return shared, err
 }
 
 // joinMappings keeps the settings and the contents of the mappings that CRIU has made.

@@ -377,6 +377,21 @@ static int familys_late_flock(void) {
 	return flock(other, LOCK_SH | LOCK_NB);
 }
 
+// late_flock_after_fork has a child share so many written bytes of the mapping.
+static int late_flock_after_fork(long size) {
+	int fd = new_file(), other = open("/proc/self/fd/3", O_RDWR);
+	if (ftruncate(fd, size)) abort();
+	memset(mmap(0, size, RW, MAP_PRIVATE, fd, 0), 1, size);
+	if (!fork()) close(fd), rest();
+	await_move();
+	if (flock(fd, LOCK_EX) || close(fd)) abort();
+	return flock(other, LOCK_SH | LOCK_NB);
+}
+
+static int forked_late_flock(void) { return late_flock_after_fork(16 << 10); }
+
+static int large_forked_late_flock(void) { return late_flock_after_fork(4 << 20); }
+
 static int chosen_mtu(void) {
 	static char much[2000];
 	int fd = socket(AF_INET6, SOCK_DGRAM, 0);
@@ -1274,6 +1289,8 @@ int main(int count, char **words) {
 	HABIT(late_flock);
 	HABIT(chosen_mtu);
 	HABIT(familys_late_flock);
+	HABIT(forked_late_flock);
+	HABIT(large_forked_late_flock);
 	HABIT(robust_mutex);
 	HABIT(failed_children);
 	HABIT(continued_child);
