@@ -200,6 +200,41 @@ func TestAnAbortedColdMoveForgetsTheHealthChecksThatItsStopFailed(t *testing.T) 
 	s.equal("its state", s.a.inspect("web", "{{.State.Status}} {{.State.Health.FailingStreak}}"), "running 1")
 }
 
+func TestAColdMoveTellsAHealthChecksSignalFromAnOwnersInPodmansService(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{"kill", "restart"} {
+		t.Run(action, func(t *testing.T) {
+			s := newPodmanSite(t)
+			s.cold = true
+			id := s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "1000", "--health-cmd", "[ ! -e /tmp/signalled ]", "--health-interval", "disable",
+				"--health-timeout", "1h", "--health-retries", "2", "--health-on-failure", action)
+			const service = "unix:///run/podman.sock"
+			s.a.spawn("service.log", "podman", "system", "service", "--time", "0", service)
+			s.a.prints("web", "podman", "--url", service, "ps")
+			s.dial(id, 7).do(": >/tmp/linger", "")
+			moved := s.beginMove(id, s.b)
+			s.a.prints("signalled", "podman", "exec", "web", "ls", "/tmp")
+			root := s.a.rootWith("/tmp/linger")
+			_, _ = s.a.try("podman", "--url", service, "healthcheck", "run", "web") // This failure is within the retries.
+			check := s.a.begin("podman", "--url", service, "healthcheck", "run", "web")
+			s.eventually("the check's signal has come", func() bool {
+				return len(check) > 0 || must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/health-actions/*"))) != nil
+			})
+			if action == "kill" {
+				<-check
+				s.equal("its state after the check", s.a.inspect("web", "{{.State.Status}}"), "running")
+				_, _ = s.a.try("podman", "--url", service, "kill", "web") // It may give up waiting for the cleanup, which the move holds back.
+				s.refused(moved(), "told to stop")
+				return
+			}
+			s.check(os.Remove(root + "/tmp/linger"))
+			s.check(moved())
+			s.dial(id, 7).ask("up")
+			s.a.awaitEmpty()
+		})
+	}
+}
+
 func TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted(t *testing.T) {
 	s, id := runtimes["containerd"](t, withKillableMovers)
 	s.dial(id, 7)

@@ -75,7 +75,7 @@ func TestAHealthCheckIsToldFromAnOwnersCommand(t *testing.T) {
 		"podman kill healthcheck run":                  false,
 		"podman system service":                        false,
 	} {
-		if got := namesHealthCheck(strings.Fields(command)); got != want {
+		if got := namesCommand(strings.Fields(command), "healthcheck", "run"); got != want {
 			t.Errorf("%q is a health check: %v", command, got)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/moby/sys/signal"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/runtime/transit"
@@ -23,29 +22,6 @@ const stopAskedName, updatedName = "stop-asked", "updated"
 
 // stoppersName is a directory with an entry for each process that has begun a stop. Unlike a mark, it outlasts ResetGate.
 const stoppersName = "stoppers"
-
-// errStoppingCold answers the action of a health check that a cold move's own stop has failed. That signal would cut the
-// stop short, and pass for the owner's wish that the container stay stopped.
-var errStoppingCold = errors.New("a cold move is stopping the container, so its failed health check has no effect")
-
-// isHealthCheck reports whether a process is `podman healthcheck run`, which also carries out --health-on-failure.
-func isHealthCheck(pid int) bool {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return false
-	}
-	args, _ := process.CmdLine() // A process that has ended has none.
-	return namesHealthCheck(args)
-}
-
-func namesHealthCheck(args []string) bool {
-	at := slices.Index(args, "healthcheck")
-	if at < 0 || !slices.Contains(args[at:], "run") {
-		return false
-	}
-	// After an owner's verb, those two words are the names of containers.
-	return !slices.ContainsFunc(args[:at], func(arg string) bool { return slices.Contains([]string{"kill", "stop", "restart", "rm"}, arg) })
-}
 
 // stopSignalKey is the annotation in which Podman names the signal of its stop.
 const stopSignalKey = "org.opencontainers.image.stopSignal"

@@ -105,7 +105,7 @@ func (c call) run() (err error) {
 		return known.startHold(c.flags["pid-file"])
 	case !c.needsGate(known):
 		return c.act(known)
-	case c.verb == "kill" && known.Stopping() && isHealthCheck(os.Getppid()):
+	case c.verb == "kill" && known.Stopping() && known.isHealthAction(os.Getppid()):
 		return errStoppingCold
 	}
 	passing, err := c.passGate(known)

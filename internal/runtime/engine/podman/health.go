@@ -9,11 +9,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"time"
+
+	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/internal/runtime/wrapper"
 )
 
 type healthcheck struct {
 	Test     []string
 	Interval time.Duration
+	Retries  int
 }
 
 // scheduleHealthcheck makes the timer that Podman makes at a start, and not at a restore. It has the container's id for
@@ -53,19 +57,43 @@ func systemd(ctx context.Context, tool string, args ...string) ([]byte, error) {
 	return bytes.TrimSpace(out), nil
 }
 
+// healthLog returns the file in which Podman keeps a container's latest checks.
+func (e Engine) healthLog(ctx context.Context, c container) (string, error) {
+	if filepath.IsAbs(c.Config.HealthLogDestination) { // or else the setting is a word, or this Podman has none
+		return filepath.Join(c.Config.HealthLogDestination, c.ID+"-healthcheck.log"), nil
+	}
+	runRoot, err := e.survey(ctx, "info", "--format", "{{.Store.RunRoot}}/{{.Store.GraphDriverName}}-containers")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Join(string(bytes.TrimSpace(runRoot)), c.ID, "healthcheck.log"), nil
+}
+
+// watchHealth lets perch-runc recognise the signals of the checks that a cold move's stop is about to fail.
+func (e Engine) watchHealth(ctx context.Context, c container) error {
+	if action := c.Config.HealthcheckOnFailureAction; action == "" || action == "none" {
+		return nil
+	}
+	log, err := e.healthLog(ctx, c)
+	if err != nil {
+		return err
+	}
+	record, err := wrapper.Find(transit.Ref{Engine: transit.Podman, ID: c.ID})
+	if err != nil {
+		return err
+	}
+	return record.WatchHealth(wrapper.HealthWatch{Log: log, Retries: c.Config.Healthcheck.Retries, Since: time.Now()})
+}
+
 // forgetFailures ends the streak of failed health checks that a cold move's stop has caused. Podman keeps it through a start,
 // so the next failure, which a server that is starting usually has, would count as the last one allowed.
 func (e Engine) forgetFailures(ctx context.Context, c container) error {
 	if c.State.Health.FailingStreak == 0 {
 		return nil
 	}
-	path := filepath.Join(c.Config.HealthLogDestination, c.ID+"-healthcheck.log")
-	if !filepath.IsAbs(path) { // The setting is a word, or this Podman has none.
-		runRoot, err := e.survey(ctx, "info", "--format", "{{.Store.RunRoot}}/{{.Store.GraphDriverName}}-containers")
-		if err != nil {
-			return err
-		}
-		path = filepath.Join(string(bytes.TrimSpace(runRoot)), c.ID, "healthcheck.log")
+	path, err := e.healthLog(ctx, c)
+	if err != nil {
+		return err
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -107,6 +107,8 @@ type container struct {
 		CreateCommand []string
 		Secrets       []struct{ Name string }
 		Healthcheck   healthcheck
+		// HealthcheckOnFailureAction is that of --health-on-failure.
+		HealthcheckOnFailureAction string
 		// HealthLogDestination is a directory, or a word for the usual place.
 		HealthLogDestination string
 	}
@@ -425,6 +427,9 @@ func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
 		return err
 	}
 	for _, c := range members {
+		if err := e.watchHealth(ctx, c); err != nil {
+			return err
+		}
 		if err := e.do(ctx, "exec", "--detach", "--user", "0", c.ID, wrapper.HoldCommand); err != nil {
 			return err
 		}
