@@ -2,7 +2,6 @@ package containers
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +16,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/runtime/runc"
-	"perch.example/perch/tests/known"
 )
 
 // runcRun starts the container "web" with no engine, from a bundle that both machines share.
@@ -235,7 +233,7 @@ func TestAColdMoveTellsAHealthChecksSignalFromAnOwnersInPodmansService(t *testin
 	}
 }
 
-func TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted(t *testing.T) {
+func TestATaskDeleteFailsIfAnAbortedColdMoveStartsTheContainerAgain(t *testing.T) {
 	s, id := runtimes["containerd"](t, withKillableMovers)
 	s.dial(id, 7)
 	s.cold = true
@@ -247,10 +245,9 @@ func TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted(t *testing.T) {
 	s.cancelMove(id)
 	release()
 	s.aborted(moved())
-	var undone error
-	if <-answer == nil {
-		s.a.prints("RUNNING", "ctr", "task", "list")
-		undone = errors.New("the delete succeeded, and the task runs again")
-	}
-	known.Fails(t, "aborted-cold-move-undoes-a-task-delete", undone)
+	s.refused(<-answer, "about to start again")
+	s.equal("its life", s.dial(id, 7).ask("$(cat /data/life)"), "start USR2 start")
+	s.eventually("the move has ended", func() bool { return must(filepath.Glob(s.a.path("var/lib/perch-runc/*.records"))) == nil })
+	_, _ = s.a.try("ctr", "task", "delete", "--force", "web") // which exits as the container did
+	s.equal("the tasks after a later delete", s.a.run("ctr", "task", "list", "--quiet"), "")
 }

@@ -3,6 +3,7 @@ package wrapper
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -77,6 +78,24 @@ func (r *Record) awaitDelete() error {
 
 // AllowDelete comes just before the agent has Podman remove a copy that has left.
 func (r *Record) AllowDelete() error { return os.WriteFile(r.path(deletableName), nil, 0o600) }
+
+// ExpectRestart comes before a cold move stops a container of containerd's. If that move aborts, no client can delete the
+// container's task until BeginRestart, since the restart would undo the delete.
+func (r *Record) ExpectRestart() error { return os.WriteFile(r.path(restartDueName), nil, 0o600) }
+
+// BeginRestart comes just before the agent deletes that task itself.
+func (r *Record) BeginRestart() error { return os.RemoveAll(r.path(restartDueName)) }
+
+var errRestartDue = errors.New("the container was stopped only for a move, which has aborted, and is about to start again")
+
+// awaitsRestart reports whether an abort has yet to start the container.
+func (r *Record) awaitsRestart() bool {
+	if !r.has(restartDueName) || !r.Stopping() {
+		return false
+	}
+	n, _ := transit.Machine.Of(r.Ref) // No move uses a note that cannot be read.
+	return n != nil && n.Moving() && n.Stage == transit.Restarting && !n.Container(r.ID).Spared
+}
 
 // listHeld answers containerd's ps for a container that a cold move has signalled. As it starts, containerd deletes and
 // unmounts every task that has no process. So once the container's own have ended, this one stands for them.

@@ -38,7 +38,8 @@ const (
 
 	stopDueName, stopSentName = "stop-due", "stop-sent"
 
-	deletableName = "deletable" // exists once the agent is removing a copy that has left
+	deletableName  = "deletable"   // exists once the agent is removing a copy that has left
+	restartDueName = "restart-due" // exists from a cold move's stop until an abort is about to start the container
 )
 
 // A Record is what the wrapper knows of a container, from its creation to its deletion.

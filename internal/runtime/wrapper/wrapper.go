@@ -128,7 +128,7 @@ func (c call) act(r *Record) error {
 		return c.execInPod(r)
 	case r.Waiting():
 		return c.answerForStandIn(r)
-	case c.verb == "ps" && r.Engine == transit.Containerd && r.Stopping() && inCold(r.Ref, transit.Leaving):
+	case c.verb == "ps" && r.Engine == transit.Containerd && r.Stopping() && (inCold(r.Ref, transit.Leaving) || r.awaitsRestart()):
 		return listHeld(r)
 	}
 	return c.become(r)
@@ -311,6 +311,9 @@ func (c call) delete(r *Record) error {
 	_ = os.WriteFile(r.path(deletingName), nil, 0o600) // a full /run must not prevent a delete
 	if err := r.awaitDelete(); err != nil {
 		return err
+	}
+	if c.flags["force"] == "" && r.awaitsRestart() { // containerd forces only its clearing up after a shim that has died.
+		return errRestartDue
 	}
 	// Without its stand-in, a container has exited for all that its runtime knows.
 	if r.Arrived && (r.Waiting() || r.StandIn() == 0) {

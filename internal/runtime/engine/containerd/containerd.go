@@ -290,7 +290,11 @@ func (Engine) Stop(ctx context.Context, n *transit.Note) error {
 		record, err := wrapper.Find(n.Container(c.ID()).Ref)
 		if err != nil {
 			return err
-		} else if err := record.BeginStop(signal, timeout); err != nil {
+		}
+		if err := record.ExpectRestart(); err != nil {
+			return err
+		}
+		if err := record.BeginStop(signal, timeout); err != nil {
 			return err
 		}
 		n.Container(c.ID()).Spared = false
@@ -338,7 +342,8 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 		if task, err := c.Task(ctx, nil); err == nil {
 			if status, err := task.Status(ctx); err != nil || status.Status == client.Running {
 				return err
-			} else if _, err := task.Delete(ctx, client.WithProcessKill); ignoreMissing(err) != nil {
+			}
+			if err := deleteForRestart(ctx, n.Container(c.ID()).Ref, task); err != nil {
 				return err
 			}
 		}
@@ -367,6 +372,17 @@ func (e Engine) start(ctx context.Context, n *transit.Note, s shelter) error {
 		}
 		return task.CloseIO(ctx, client.WithStdinCloser)
 	})
+}
+
+// deleteForRestart deletes a stopped task, which the wrapper has kept from containerd's other clients.
+func deleteForRestart(ctx context.Context, ref transit.Ref, task client.Task) error {
+	if record, err := wrapper.Find(ref); err == nil { // or else nothing keeps it
+		if err := record.BeginRestart(); err != nil {
+			return err
+		}
+	}
+	_, err := task.Delete(ctx, client.WithProcessKill)
+	return ignoreMissing(err)
 }
 
 // joinNetwork has a container's record name the network namespace at a path, as that of an arrival does already.
