@@ -247,7 +247,7 @@ func (m *Mover) awaitUnsealing() {
 	left, progressed := m.countSealed(), time.Now()
 	for left > 0 {
 		if time.Since(progressed) > unsealTimeout {
-			m.Logger.Warn("the directories of containers that have left stay read-only until the agent has removed those, or the machine reboots")
+			m.Logger.Warn("the directories of containers that have left may stay read-only until the agent has removed those, or the machine reboots")
 			return
 		}
 		m.poke()
@@ -258,14 +258,28 @@ func (m *Mover) awaitUnsealing() {
 	}
 }
 
-// countSealed returns how many tasks have left, and may still have some of the host's directories read-only.
+// countSealed returns how many tasks have left, and may still have some of the host's directories read-only, or a seal that the
+// next agent could not undo.
 func (m *Mover) countSealed() (count int) {
 	sealsHost := func(c transit.Container) bool { return len(c.WritableBinds)+len(c.WritableDevices) > 0 }
 	all, _ := m.ownNotes() // The sweep reports a note that cannot be read.
 	for _, n := range all {
-		if n.Stage == transit.Gone && n.MaySeal && n.Current && slices.ContainsFunc(n.Containers, sealsHost) {
+		if n.Stage == transit.Gone && n.MaySeal && n.Current && (n.MayGoBack || slices.ContainsFunc(n.Containers, sealsHost)) {
 			count++
 		}
 	}
 	return count
+}
+
+// unsealForOlderAgent leaves no seal that an agent of release 0.7 would have to undo.
+func (m *Mover) unsealForOlderAgent() {
+	all, _ := m.ownNotes() // The sweep reports a note that cannot be read.
+	for _, n := range all {
+		if !n.MayGoBack || !n.Current || n.Stage != transit.Leaving && n.Stage != transit.Gone {
+			continue
+		}
+		if err := podman.Unseal(n); err != nil {
+			m.Logger.Warn("cannot make the files of leaving containers writable again", "task", n.Task, "err", err)
+		}
+	}
 }

@@ -90,6 +90,7 @@ func NewMover(cfg Config) *Mover {
 // Close leaves the containers of unfinished cold moves fit to be started by their owner, and the directories of containers
 // that have left writable.
 func (m *Mover) Close() {
+	defer m.unsealForOlderAgent()
 	defer m.awaitUnsealing()
 	all, err := m.ownNotes()
 	for _, n := range all {
@@ -240,7 +241,8 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 	if n.StopTimeout = facts.StopTimeout; earlier != nil {
 		n.Namespace = earlier.Namespace
 	}
-	n.MaySeal = n.Engine() == transit.Podman && version.Number(t.Version) >= version.V8
+	n.MaySeal = n.Engine() == transit.Podman
+	n.MayGoBack = n.MaySeal && version.Number(t.Version) < version.V8
 	spareAll(n, true)
 	if err := m.notes.Save(n); err != nil {
 		return p, err

@@ -125,8 +125,10 @@ type Note struct {
 	Agent       addr.Locator  `json:"agent,omitzero"`
 	Cold        bool          `json:"cold,omitempty"`
 	StopTimeout time.Duration `json:"stopTimeout,omitempty"`
-	// MaySeal says that a leaving copy's files may be made read-only. Only release 0.8 undoes that, so it needs that cluster version.
+	// MaySeal says that a leaving copy's files may be made read-only.
 	MaySeal bool `json:"maySeal,omitempty"`
+	// MayGoBack says that the next agent may be of release 0.7, which makes no files writable again.
+	MayGoBack bool `json:"mayGoBack,omitempty"`
 
 	// Containers has the one that the network plugin is called for first.
 	Containers []Container `json:"containers"`
