@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	corev1 "k8s.io/api/core/v1"
@@ -19,7 +20,7 @@ import (
 const cordonTaint, unreachableTaint = "perch.example/cordoned", "perch.example/unreachable"
 
 // rosterName is that of the ConfigMap whose keys are the hosts that have been seen to be nodes. A store may have other hosts,
-// and nothing else tells them from a node that was deleted while no controller ran. Its values are [podTasks].
+// and nothing else tells them from a node that was deleted while no controller ran. Each value has a [nodeTag] and [podTasks].
 const rosterName = "perch-nodes"
 
 func (c *Controller) followNodes(ctx context.Context) error {
@@ -75,23 +76,24 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 	if err := c.api.Get(ctx, kube.ObjectKey{Namespace: c.Home, Name: rosterName}, roster); err != nil {
 		return err
 	}
-	isNode := map[string]bool{}
-	for _, node := range nodes {
-		isNode[node.Name] = true
+	byName := map[string]*corev1.Node{}
+	for i := range nodes {
+		byName[nodes[i].Name] = &nodes[i]
 	}
 	listPods := sync.OnceValues(func() (map[string][]*corev1.Pod, error) { return c.podsByNode(ctx) })
 	deleted, noted := c.deleted.list()
 	names, size := map[string]string{}, 0
 	var failed error
 	for _, name := range slices.Sorted(maps.Keys(hosts)) { // A name stays until the store no longer lists it.
-		h := hosts[name]
-		if _, wasNode := roster.Data[name]; !wasNode && !isNode[name] {
+		h, node := hosts[name], byName[name]
+		if _, wasNode := roster.Data[name]; !wasNode && node == nil {
 			continue
 		}
-		names[name] = ""
+		tag := latestTag(roster.Data[name], node, h)
+		names[name], size = tag, size+len(tag)
 		ofPods := parsePodTasks(roster.Data[name])
 		maps.Copy(ofPods, deleted[name])
-		isSound := isNode[name] && !h.Unreachable
+		isSound := node != nil && !h.Unreachable
 		if isSound && len(ofPods) == 0 {
 			continue
 		}
@@ -105,11 +107,14 @@ func (c *Controller) keepRoster(ctx context.Context, nodes []corev1.Node, hosts 
 			maps.Copy(ofPods, tasksOf(pods[name]...))
 		}
 		if text := ofPods.String(); size+len(text) <= maxRosterBytes {
-			names[name], size = text, size+len(text)
+			names[name], size = strings.TrimSpace(tag+" "+text), size+len(text)
 		}
 		hasWantedPod := len(pods[name]) > 0 && h.Tasks > 0 && h.State != client.HostOff // which Kubernetes has yet to give up
-		if !isNode[name] && !hasWantedPod {
+		if node == nil && !hasWantedPod {
 			failed = errors.Join(failed, c.retire(ctx, h, ofPods))
+		}
+		if node != nil && isSuccessor(node, tag, h) && !slices.ContainsFunc(pods[name], runsContainer) {
+			failed = errors.Join(failed, c.giveWay(ctx, h, tag, ofPods))
 		}
 	}
 	if err := c.edit(ctx, roster, func() { roster.Data = names }); err != nil {

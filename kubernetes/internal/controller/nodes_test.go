@@ -11,6 +11,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/client/fake"
 
@@ -144,6 +145,59 @@ func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
 		}
 		if c.retired && len(store.tasks) > 0 {
 			t.Errorf("%s: it has left the tasks %+v", name, store.tasks)
+		}
+	}
+}
+
+func TestASilentHostGivesWayOnlyToANewNodeAtAnotherAddress(t *testing.T) {
+	const oldIP, newIP = "192.0.2.1", "192.0.2.2"
+	for name, c := range map[string]struct {
+		firstIP, laterIP            string
+		laterUID                    types.UID
+		answers, podRuns, otherTask bool
+		off                         bool
+	}{
+		"a new machine":                    {firstIP: oldIP, laterIP: newIP, laterUID: "new", off: true},
+		"a Node that is made anew":         {firstIP: oldIP, laterIP: oldIP, laterUID: "new"},
+		"a Node with a new address":        {firstIP: oldIP, laterIP: newIP, laterUID: "old"},
+		"a host on another network":        {firstIP: newIP, laterIP: newIP, laterUID: "new"},
+		"a host that answers":              {firstIP: oldIP, laterIP: newIP, laterUID: "new", answers: true},
+		"a new Node whose pod still runs":  {firstIP: oldIP, laterIP: newIP, laterUID: "new", podRuns: true},
+		"a host with a task that is other": {firstIP: oldIP, laterIP: newIP, laterUID: "new", otherTask: true},
+	} {
+		w, ctx := &world{T: t}, t.Context()
+		nodeAt := func(uid types.UID, ip string) *corev1.Node {
+			addresses := []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: ip}}
+			return &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "n", UID: uid}, Status: corev1.NodeStatus{Addresses: addresses}}
+		}
+		locator, err := addr.ParseLocator(oldIP + ":7420")
+		w.must(err)
+		h := client.Host{Name: "n", Locator: locator, Tasks: 1}
+		store := &fleet{hosts: map[string]client.Host{"n": h}, tasks: []client.Task{{Mapping: addr.Mapping{ID: 7}, Host: "n"}}}
+		if c.otherTask {
+			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 8}, Host: "n"})
+		}
+		server := fake.NewClientBuilder().WithObjects(&corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}, nodeAt("old", c.firstIP)).Build()
+		controller := &Controller{store: store, api: server, cache: server}
+		w.must(controller.followNodes(ctx))
+
+		w.must(server.Delete(ctx, nodeAt("old", c.firstIP)))
+		w.must(server.Create(ctx, nodeAt(c.laterUID, c.laterIP)))
+		was := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "p"}, Spec: corev1.PodSpec{NodeName: "n"}, Status: corev1.PodStatus{PodIP: address}}
+		is := was.DeepCopy()
+		is.Status.PodIP = ""
+		if c.podRuns {
+			is.Status.ContainerStatuses = []corev1.ContainerStatus{{State: corev1.ContainerState{Running: &corev1.ContainerStateRunning{}}}}
+		}
+		w.must(server.Create(ctx, is))
+		controller.deleted.noteNewAddress(was, is)
+		w.must(controller.followNodes(ctx)) // The store has yet to miss the host.
+
+		h.Unreachable = !c.answers
+		store.hosts["n"] = h
+		w.must((&Controller{store: store, api: server, cache: server}).followNodes(ctx))
+		if off := store.hosts["n"].State == client.HostOff; off != c.off || off != (len(store.tasks) == 0) {
+			t.Errorf("%s: the hosts are %+v, and the tasks %+v", name, store.hosts, store.tasks)
 		}
 	}
 }

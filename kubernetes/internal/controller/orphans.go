@@ -37,8 +37,17 @@ func (d *deletedPods) watch(ctx context.Context, informers cache.Informers) erro
 	if err != nil {
 		return err
 	}
-	_, err = pods.AddEventHandler(toolscache.ResourceEventHandlerFuncs{DeleteFunc: d.note})
+	_, err = pods.AddEventHandler(toolscache.ResourceEventHandlerFuncs{DeleteFunc: d.note, UpdateFunc: d.noteNewAddress})
 	return err
+}
+
+// noteNewAddress counts a pod as deleted if it has given up its address, as it does when a new machine takes its node's name.
+func (d *deletedPods) noteNewAddress(earlier, later any) {
+	was, wasPod := earlier.(*corev1.Pod)
+	is, isPod := later.(*corev1.Pod)
+	if wasPod && isPod && was.Status.PodIP != "" && was.Status.PodIP != is.Status.PodIP {
+		d.note(was)
+	}
 }
 
 // note takes what an informer reports as deleted.

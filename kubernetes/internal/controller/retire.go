@@ -82,15 +82,8 @@ func (c *Controller) retire(ctx context.Context, h client.Host, ofPods podTasks)
 	if err := c.api.Get(ctx, kube.ObjectKey{Name: h.Name}, new(corev1.Node)); !apierrors.IsNotFound(err) { // The cache may be behind.
 		return err
 	}
-	if h.State != client.HostOff {
-		wanted, err := c.mayHoldWantedState(ctx, h, ofPods)
-		if wanted || err != nil {
-			return err
-		}
-		request := client.SwitchOffManyRequest{Hosts: []string{h.Name}, ExpectedIncarnation: h.Incarnation, IfSilent: true, IfEmpty: h.Tasks == 0}
-		if _, err := c.store.SwitchOffHosts(ctx, request); err != nil {
-			return err
-		}
+	if isOff, err := c.switchOffUnwanted(ctx, h, ofPods); !isOff {
+		return err
 	}
 	if err := c.deleteLost(ctx, ofPods); err != nil { // first, since the roster forgets them with their host
 		return err
@@ -100,6 +93,20 @@ func (c *Controller) retire(ctx context.Context, h client.Host, ofPods podTasks)
 	}
 	log.FromContext(ctx).Info("retired the host of a deleted node", "node", h.Name, "tasks", h.Tasks)
 	return nil
+}
+
+// switchOffUnwanted leaves a silent host on if it may have anything but some pods' tasks.
+func (c *Controller) switchOffUnwanted(ctx context.Context, h client.Host, ofPods podTasks) (isOff bool, err error) {
+	if h.State == client.HostOff {
+		return true, nil
+	}
+	wanted, err := c.mayHoldWantedState(ctx, h, ofPods)
+	if wanted || err != nil {
+		return false, err
+	}
+	request := client.SwitchOffManyRequest{Hosts: []string{h.Name}, ExpectedIncarnation: h.Incarnation, IfSilent: true, IfEmpty: h.Tasks == 0}
+	_, err = c.store.SwitchOffHosts(ctx, request)
+	return err == nil, err
 }
 
 // mayHoldWantedState reports whether a silent host has a task that was no pod's, or a lost task's checkpoint.
