@@ -69,12 +69,17 @@ func (f *fleet) RetireHosts(_ context.Context, r client.CordonRequest) error {
 	return nil
 }
 
-func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
+func schemeOfNodesAndMoves(t *testing.T) *runtime.Scheme {
 	scheme := runtime.NewScheme()
 	if err := corev1.AddToScheme(scheme); err != nil {
 		t.Fatal(err)
 	}
 	api.AddToScheme(scheme)
+	return scheme
+}
+
+func TestOnlyASilentHostWhoseNodeHasGoneIsRetired(t *testing.T) {
+	scheme := schemeOfNodesAndMoves(t)
 	for name, c := range map[string]struct {
 		host                 client.Host
 		wasNode, isNode, pod bool
@@ -177,7 +182,8 @@ func TestASilentHostGivesWayOnlyToANewNodeAtAnotherAddress(t *testing.T) {
 		if c.otherTask {
 			store.tasks = append(store.tasks, client.Task{Mapping: addr.Mapping{ID: 8}, Host: "n"})
 		}
-		server := fake.NewClientBuilder().WithObjects(&corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}, nodeAt("old", c.firstIP)).Build()
+		roster := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: rosterName}}
+		server := fake.NewClientBuilder().WithScheme(schemeOfNodesAndMoves(t)).WithObjects(roster, nodeAt("old", c.firstIP)).Build()
 		controller := &Controller{store: store, api: server, cache: server}
 		w.must(controller.followNodes(ctx))
 
