@@ -65,14 +65,16 @@ type kernel struct {
 	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
 	bySocket, byMark *ebpf.Map
 	// affine has the frontends with session affinity, and byPod their last backend for the cookie of each network namespace.
-	affine, byPod *ebpf.Map
+	affine frontendSet
+	byPod  *ebpf.Map
+	// proxied has the UDP frontends that a pod can also reach through kube-proxy.
+	proxied frontendSet
 
-	applied       table
-	appliedLimit  int // the slotLimit of that table
-	appliedAffine map[frontend]bool
-	listed        listing
-	departed      departures
-	remembered    map[pairing]bool // the keys of byMark
+	applied      table
+	appliedLimit int // the slotLimit of that table
+	listed       listing
+	departed     departures
+	remembered   map[pairing]bool // the keys of byMark
 }
 
 func newMap(name string, kind ebpf.MapType, value any, entries, flags uint32) (*ebpf.Map, error) {
@@ -92,7 +94,8 @@ func newKernel() (*kernel, error) {
 		byMark:   byMark,
 		offered:  create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
 		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
-		affine:   create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
+		affine:   frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
+		proxied:  frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
 		byPod:    create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
 		departed: departures{},
 
@@ -101,23 +104,29 @@ func newKernel() (*kernel, error) {
 }
 
 func (k *kernel) close() {
-	for _, m := range []*ebpf.Map{k.services, k.backends, k.offered, k.bySocket, k.byMark, k.affine, k.byPod} {
+	for _, m := range []*ebpf.Map{k.services, k.backends, k.offered, k.bySocket, k.byMark, k.affine.Map, k.byPod, k.proxied.Map} {
 		_ = m.Close() // attached programs keep it
 	}
 }
 
-func (k *kernel) setAffine(all map[frontend]bool) (err error) {
-	for f := range all {
-		if !k.appliedAffine[f] {
-			err = errors.Join(err, k.affine.Put(endpointOf(f.AddrPort, f.protocol, 0), uint32(0)))
-		}
-	}
-	for f := range k.appliedAffine {
+// A frontendSet is a map whose values mean nothing.
+type frontendSet struct {
+	*ebpf.Map
+	applied map[frontend]bool
+}
+
+func (s *frontendSet) set(all map[frontend]bool) (err error) {
+	for f := range s.applied {
 		if !all[f] {
-			err = errors.Join(err, k.affine.Delete(endpointOf(f.AddrPort, f.protocol, 0)))
+			err = errors.Join(err, s.Delete(endpointOf(f.AddrPort, f.protocol, 0)))
 		}
 	}
-	k.appliedAffine = all
+	for f := range all {
+		if !s.applied[f] {
+			err = errors.Join(err, s.Put(endpointOf(f.AddrPort, f.protocol, 0), uint32(0)))
+		}
+	}
+	s.applied = all
 	return err
 }
 
@@ -185,9 +194,9 @@ var hooks = []ebpf.AttachType{
 func (k *kernel) program(hook ebpf.AttachType, node uint64) asm.Instructions {
 	switch hook {
 	case ebpf.AttachCGroupInet6Connect:
-		return k.toBackend(node, nil, ask(asm.FnGetPrandomU32))
+		return k.toBackend(node, nil, ask(asm.FnGetPrandomU32), nil)
 	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend, on any node
-		return k.toBackend(node, k.keepPeer(), localPort())
+		return k.toBackend(node, k.keepPeer(), localPort(), k.passIfBackendIsTaken())
 	}
 	return k.toFrontend()
 }

@@ -11,12 +11,15 @@ import (
 const (
 	// Offsets in struct bpf_sock_addr, whose port follows its address, and in struct bpf_sock.
 	atAddress, atProtocol, atSocket, atMark, atLocalPort = 8, 36, 64, 16, 44
+	// That of the address which a datagram must be sent from, in struct bpf_sock_addr.
+	atSource = 44
 	// Those of a connected socket's peer, in struct bpf_sock.
 	atPeerPort, atPeerAddress = 48, 56
 	// Offsets in an endpoint.
 	portAt, protocolAt, extraAt, endpointSize = 16, 20, 24, 32
-	// Offsets on the stack: the endpoint that the call names, the one that replaces it, and a mark.
-	named, chosen, newMark = -endpointSize, -2 * endpointSize, -2*endpointSize - 8
+	// Offsets on the stack: the endpoint that the call names, the one that replaces it, a frontend that the socket named earlier,
+	// and a mark.
+	named, chosen, earlier, newMark = -endpointSize, -2 * endpointSize, -3 * endpointSize, -3*endpointSize - 8
 
 	// A mark of ours is the tag, and then a frontend's hash or zero.
 	markTag, markBits = 0x70, 24
@@ -78,11 +81,32 @@ func (k *kernel) keepPeer() code {
 	)
 }
 
+// passIfBackendIsTaken leaves a datagram to kube-proxy if its socket already knows the chosen backend as another frontend. The
+// answers to both would otherwise come from one address and port, and nothing could tell them apart.
+func (k *kernel) passIfBackendIsTaken() code {
+	c := slices.Concat(
+		ask(asm.FnGetSocketCookie), onMap(asm.FnMapLookupElem, k.bySocket, chosen),
+		code{asm.JEq.Imm(asm.R0, 0, "free")}, copyWords(asm.RFP, earlier, asm.R0, 0, extraAt),
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.services, earlier),
+		code{asm.JEq.Imm(asm.R0, 0, "free"), asm.LoadMem(asm.R0, asm.R0, 4, asm.Word), asm.JEq.Reg(asm.R0, mark, "free")},
+		onMap(asm.FnMapLookupElem, k.offered, chosen),
+		code{asm.JEq.Imm(asm.R0, 0, "free")}, // That frontend has lost the backend since.
+	)
+	for i := int16(0); i < portAt; i += 4 { // A socket that is bound to the pod's address has no way to kube-proxy.
+		c = append(c, asm.LoadMem(asm.R0, call, atSource+i, asm.Word), asm.JNE.Imm(asm.R0, 0, "free"))
+	}
+	return slices.Concat(c,
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.proxied.Map, named),
+		code{asm.JNE.Imm(asm.R0, 0, "pass")},
+		label("free", code{asm.Mov.Imm(asm.R0, 0)}),
+	)
+}
+
 // toBackend is the program for a socket that connects or sends. keep may jump to "rewrite" with a backend that it has chosen.
-// Otherwise pick leaves in R0 the number that chooses the backend.
-func (k *kernel) toBackend(node uint64, keep, pick code) code {
+// Otherwise pick leaves in R0 the number that chooses the backend, and check may then jump to "pass".
+func (k *kernel) toBackend(node uint64, keep, pick, check code) code {
 	unlessAffine := func(to string) code {
-		return slices.Concat(code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine, named), code{asm.JEq.Imm(asm.R0, 0, to)})
+		return slices.Concat(code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine.Map, named), code{asm.JEq.Imm(asm.R0, 0, to)})
 	}
 	return slices.Concat(
 		begin(),
@@ -106,6 +130,7 @@ func (k *kernel) toBackend(node uint64, keep, pick code) code {
 		code{asm.JEq.Imm(asm.R0, 0, "refuse")},
 
 		label("translate", copyWords(asm.RFP, chosen, asm.R0, 0, endpointSize)),
+		check,
 		unlessAffine("rewrite"),
 		ask(asm.FnGetNetnsCookie), pointTo(asm.R3, chosen), code{asm.Mov.Imm(asm.R4, unix.BPF_ANY)}, onMap(asm.FnMapUpdateElem, k.byPod, named),
 
@@ -152,7 +177,7 @@ func (k *kernel) passUnlessItsBackend() code {
 		code{asm.JNE.Imm(asm.R0, 0, "translate")}, // A connected socket hears only its peer.
 
 		copyWords(asm.RFP, chosen, found, 0, extraAt),
-		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine, chosen),
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine.Map, chosen),
 		code{asm.JNE.Imm(asm.R0, 0, "translate")}, // Its port did not choose its backend.
 
 		onMap(asm.FnMapLookupElem, k.services, chosen),

@@ -97,7 +97,13 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 			return err
 		} else if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
 			return err
-		} else if err := errors.Join(k.list(listingOf(services.Items, endpoints.Items)), k.setAffine(affine(services.Items)), k.apply(cfg.tableOf(services.Items, endpoints.Items))); err != nil {
+		}
+		if err := errors.Join(
+			k.list(listingOf(services.Items, endpoints.Items)),
+			k.affine.set(affine(services.Items)),
+			k.proxied.set(cfg.proxied(services.Items)),
+			k.apply(cfg.tableOf(services.Items, endpoints.Items)),
+		); err != nil {
 			return err
 		}
 		if first || cfg.apart != was {
@@ -200,6 +206,22 @@ func affine(services []corev1.Service) map[frontend]bool {
 	for _, s := range services {
 		if s.Spec.SessionAffinity == corev1.ServiceAffinityClientIP {
 			for f := range frontends(&s) {
+				all[f] = true
+			}
+		}
+	}
+	return all
+}
+
+// proxied returns the UDP frontends at which kube-proxy would serve a pod too. A pod has a route to it only for ClusterIPs.
+func (cfg Config) proxied(services []corev1.Service) map[frontend]bool {
+	if cfg.apart {
+		return nil
+	}
+	all := map[frontend]bool{}
+	for _, s := range services {
+		for f, port := range frontends(&s) {
+			if f.protocol == unix.IPPROTO_UDP && !port.clusterIP.IsValid() {
 				all[f] = true
 			}
 		}

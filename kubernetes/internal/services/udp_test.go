@@ -2,6 +2,7 @@ package services
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -68,7 +69,7 @@ func TestAUDPSocketKeepsItsBackendUntilThatLeaves(t *testing.T) {
 		}
 	}
 
-	must(0, k.setAffine(map[frontend]bool{f: true}))
+	must(0, k.affine.set(map[frontend]bool{f: true}))
 	kept := sessions()
 	if must(0, k.apply(table{f: backends})); slices.Min(kept) != slices.Max(kept) || !slices.Equal(kept, sessions()) {
 		t.Errorf("with affinity, the backends were %v, and then %v", kept, sessions())
@@ -145,6 +146,61 @@ func TestAUDPSocketTakesOnlyItsOwnBackendForTheService(t *testing.T) {
 		}
 		start() // which knows nothing of the sockets
 	}
+}
+
+func TestASocketsSecondFrontendForOneBackendIsLeftToKubeProxy(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	runtime.LockOSThread() // This thread is the pod, and the others the node.
+	must(0, errors.Join(unix.Unshare(unix.CLONE_NEWNET), exec.Command("ip", "link", "set", "lo", "up").Run()))
+	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), port) }
+	first, second, backend := frontend{at(1), unix.IPPROTO_UDP}, frontend{at(2), unix.IPPROTO_UDP}, []netip.AddrPort{at(80)}
+	const fromBackend, fromProxy = 'b', 'p'
+	for address, answer := range map[netip.AddrPort]byte{backend[0]: fromBackend, first.AddrPort: fromProxy, second.AddrPort: fromProxy} {
+		server := must(net.ListenUDP("udp6", net.UDPAddrFromAddrPort(address)))
+		go func() {
+			for {
+				_, from, err := server.ReadFrom(make([]byte, 1))
+				must(server.WriteTo([]byte{answer}, must(from, err)))
+			}
+		}()
+	}
+	k, attached := must(newKernel()), make(chan error)
+	must(0, errors.Join(k.apply(table{first: backend, second: backend}), k.proxied.set(map[frontend]bool{first: true, second: true})))
+	go func() { attached <- k.attach(cgroup) }()
+	must(0, <-attached)
+	// ask sends to all the frontends before it reads, and returns who seems to have answered with what.
+	ask := func(c *net.UDPConn, all ...frontend) map[uint16]byte {
+		for _, f := range all {
+			must(c.WriteToUDPAddrPort([]byte{1}, f.AddrPort))
+		}
+		answers := map[uint16]byte{}
+		for range all {
+			answer := make([]byte, 1)
+			_, from, err := c.ReadFromUDPAddrPort(answer)
+			answers[must(from, err).Port()] = answer[0]
+		}
+		return answers
+	}
+	expect := func(what string, got, want map[uint16]byte) {
+		if !maps.Equal(got, want) {
+			t.Errorf("%s: the answers by port are %c, want %c", what, got, want)
+		}
+	}
+
+	c := must(net.ListenUDP("udp6", nil))
+	for range 2 {
+		expect("both at once", ask(c, first, second), map[uint16]byte{1: fromBackend, 2: fromProxy})
+	}
+	bound := must(net.ListenUDP("udp6", net.UDPAddrFromAddrPort(at(0))))
+	ask(bound, first)
+	expect("a bound socket", ask(bound, second), map[uint16]byte{2: fromBackend})
+	must(0, k.apply(table{first: {at(81)}, second: backend}))
+	expect("once the first has lost that backend", ask(c, second), map[uint16]byte{2: fromBackend})
+	must(0, errors.Join(k.apply(table{first: backend, second: backend}), k.proxied.set(nil)))
+	expect("with tenants", ask(c, first), map[uint16]byte{1: fromBackend})
 }
 
 func TestUDPPortsShareTheSlotsThatThereAre(t *testing.T) {
