@@ -16,7 +16,6 @@ None of these was run, unless it says so.
 
 ## Clients and connectors
 
-- The confusion of names at volumes.go:79 should also mark an emptyDir as pinned, **so that it is not copied**, if a CSI volume with a subPath has its name. Read, not run: the rig has no CSI driver.
 - A Deployment's pod with a `subdomain` gains a `hostname` in its EndpointSlice at its first move (seen), which should change its name in cluster DNS.
 - A pod with a listener on `eth1`'s address fails only in CRIU's restore (seen). A `ramfs` mount, or a disk's, fails only in CRIU's dump (seen). Neither is found before the freeze.
 - A Podman pod whose `--volume` has `noexec` is refused, since pod.go passes only `ro` on (seen).
@@ -64,7 +63,6 @@ None of these was run, unless it says so.
 
 ## From those who mended the regressions
 
-- A health check that is run through Podman's API service, with `--health-on-failure`, can fail in a cold move's stop, abort the move and leave the container stopped.
 - If a dead node's pod is deleted by force while no controller runs, or before it has reported its address, the node's host is not retired.
 - While `perch-services` is down, a move's throttle can still slow a probe over the network.
 - A sole gateway that is cut off from the routers while a second one starts could repeat an outside client's first request.

@@ -10,13 +10,11 @@
 |---|---|
 | Abort the move at a `delete` | Podman's restart policy and containerd's waiting clients call that too, so their containers could never move cold. |
 | Fail the `delete` at once | Podman goes on to remove the files that are being copied. |
-| **Fail it once the container has left** | Chosen. Both runtimes pass the error on. After an abort it succeeds, as before. |
+| **Fail it once the container has left** | Chosen. Both runtimes pass the error on. After an abort it succeeds under Podman, and [fails under containerd](aborted-cold-move-undoes-a-task-delete.md). |
 
 **Fix** (`wrapper/hold.go`). A `delete` that has waited fails if the note says that the container has left.
 Under a restart policy it is Podman's cleanup that waits, with the container's lock, and the owner's command reaches `perch-runc` only afterwards. So under Podman every `delete` fails until the agent begins its own removal.
 
 **Cost.** One empty file for each container that leaves.
-
-**What is left.** If the move aborts, it starts a containerd container again though a client has deleted its task. That call is the same as the one of a client that only clears up after an exit. `TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted` is expected to fail.
 
 **Tests.** That script, and `TestARemovalThatMeetsAColdMoveFailsIfTheContainerLeaves`.

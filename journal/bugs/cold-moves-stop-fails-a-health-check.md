@@ -9,6 +9,16 @@
 **Fix.** Once a container has had the move's signal, `perch-runc` refuses any signal from `podman healthcheck run`, and leaves no mark. So the container also keeps the whole of its stop timeout.
 To pass the checks unrun would have missed one that was under way at the signal.
 
-**Cost.** The check is known by its command line. One that is run through Podman's API service still passes for the owner. Podman's timers do not use the service.
+**Through Podman's API service** a check still passed for the owner at first, since it was known by its command line, and the service runs owners' commands too. The author of the first fix saw that.
 
-**Tests.** That script, also with `ACTION=restart`, and `TestAHealthCheckIsToldFromAnOwnersCommand`.
+| Option | Verdict |
+|---|---|
+| Refuse every signal from the service | An owner's `stop` ignores the failure of its signal, so it would succeed and be undone. |
+| Pass any exec of the check's command unrun | An owner may run that very command, and would get a false success. |
+| **Let each failed check account for one signal** | Chosen (`wrapper/health.go`). Podman logs a check before it acts, so `perch-runc` reads that log. |
+
+If an owner's signal comes between a check and its action, the owner's is refused and the action's counts instead. The container then stays stopped, as the owner wished.
+
+**Cost.** One `podman info` before the stop, for a container with `--health-on-failure`.
+
+**Tests.** That script, also with `ACTION=restart`, `TestAHealthCheckIsToldFromAnOwnersCommand` and `TestAColdMoveTellsAHealthChecksSignalFromAnOwnersInPodmansService`.

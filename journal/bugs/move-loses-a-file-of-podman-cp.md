@@ -25,13 +25,13 @@ A cold move has stopped its container before the last round. So after that round
 
 **What is left.** A copy can still be lost in these cases:
 
-- The cluster version is still 0.7, so nothing is sealed.
+- It is given on the target, before a move that then aborts. See below.
 - The storage driver is not overlay, and the copy comes after the old copy's end.
 - The agent restarts in the freeze, or the freeze outlasts the kernel's `lease-break-time` of 45 s, and the move still commits.
 
 By Podman's source, a container that shares its pod's PID namespace should escape the lease too. Two tries of that under 4.3.1 lost nothing.
 
-**Two regressions.** The first version sealed at any cluster version. An agent that went back to 0.7 just after a drain could not remove the covered volume, so the container never moved back. An independent test of the operator's tools found that, with `going-back-after-a-drain-strands-a-sealed-volume`. The seal now needs version 0.8.
+**Two regressions.** The first version sealed at any cluster version. An agent that went back to 0.7 just after a drain could not remove the covered volume, so the container never moved back. An independent test of the operator's tools found that, with `going-back-after-a-drain-strands-a-sealed-volume`. For a while the seal then needed version 0.8, which [lost copies in mid-upgrade](move-in-mid-upgrade-loses-a-file-of-podman-cp.md).
 The same test found that a source which keeps a lost task's checkpoint never gave up its lease, so `podman inspect` hung (`kept-checkpoint-hangs-podman-inspect`). A freeze that lasts over a second now asks the store, and ends the lease if the task is lost.
 
 **Cost.** One walk of `/proc` before the freeze, and one more of the layer and volumes in a cold move. `podman inspect` and `podman exec` of that container wait for the freeze too. A copy that is under way for over 30 s aborts the move.

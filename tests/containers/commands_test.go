@@ -29,21 +29,23 @@ func (m *machine) begin(args ...string) <-chan error {
 // awaitHeld returns once a command has ended, or waits for a move: at the gate, or for the lease that holds a copy back.
 func (m *machine) awaitHeld(result <-chan error) {
 	m.Helper()
-	m.eventually("the command waits", func() bool {
-		for _, p := range m.processes("bin/perch-runc") {
-			if name, _ := p.Comm(); name == "perch-runc" {
+	m.eventually("the command waits", func() bool { return m.hasWaitingCommand() || len(result) > 0 })
+}
+
+func (m *machine) hasWaitingCommand() bool {
+	for _, p := range m.processes("bin/perch-runc") {
+		if name, _ := p.Comm(); name == "perch-runc" {
+			return true
+		}
+	}
+	for _, p := range m.processes("podman ") {
+		for _, thread := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", p.PID))) {
+			if place, _ := os.ReadFile(thread); strings.Contains(string(place), "lease") {
 				return true
 			}
 		}
-		for _, p := range m.processes("podman ") {
-			for _, thread := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", p.PID))) {
-				if place, _ := os.ReadFile(thread); strings.Contains(string(place), "lease") {
-					return true
-				}
-			}
-		}
-		return len(result) > 0
-	})
+	}
+	return false
 }
 
 // restartsWell ends a test, since a runtime reads much of a container's record only at a start.
@@ -59,7 +61,7 @@ func TestACommandInTheFreezeFailsIfTheContainerLeaves(t *testing.T) {
 	id := s.a.podmanRun("--memory", "100m")
 	sh, from := s.dial(id, 7), s.a
 	for _, command := range []string{
-		"kill web", "update --memory 200m --memory-swap 400m web", "exec web touch /tmp/late",
+		"kill web", "update --memory 200m --memory-swap 400m web", "exec web busybox touch /tmp/late",
 		"cp /etc/containers/policy.json web:/tmp/late", "cp /etc/containers/policy.json web:/data/late",
 	} {
 		to := s.other(from)
@@ -377,6 +379,28 @@ func TestARenameAfterTheLastRoundFailsOrIsKept(t *testing.T) {
 		undone = errors.New("the rename succeeded, and the container has its old name")
 	}
 	known.Fails(t, "move-undoes-a-podman-rename", undone)
+}
+
+func TestACopyOnTheTargetFailsOrIsKept(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers, withCRIU)
+	id := s.a.podmanRun()
+	sh := s.dial(id, 7)
+	restored, release := s.b.holdAt("target: completed")
+	moved := s.beginMove(id, s.b)
+	restored()
+	standIn := s.b.processes(standInWords)[0]
+	s.eventually("the stand-in has the container's files", func() bool {
+		return must(filepath.Glob(fmt.Sprintf("/proc/%d/root/data", standIn.PID))) != nil
+	})
+	_, refusal := s.b.try("podman", "cp", "/etc/containers/policy.json", "web:/tmp/late")
+	s.cancelMove(id)
+	release()
+	s.aborted(moved())
+	var lost error
+	if refusal == nil && sh.ask("$(ls /tmp/late 2>/dev/null)") == "" {
+		lost = errors.New("the copy succeeded, and the container lacks the file")
+	}
+	known.Fails(t, "move-can-still-lose-a-podman-cp", lost)
 }
 
 func TestNoContainerIsGivenADirectoryThatAMoveHasMadeReadOnly(t *testing.T) {
