@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/runtime/pod"
 	"perch.example/perch/internal/task/records"
 )
@@ -20,8 +21,10 @@ type standby struct {
 	cgroup, prober string
 	sandboxes      pod.Sandboxes
 	agentIsAway    func() bool
-	// pods returns the addresses of the node's.
-	pods func() ([]netip.Addr, error)
+	// pods returns the node's.
+	pods func() ([]netns.Attachment, error)
+	// listeners returns the TCP ports on which one listens.
+	listeners func(netns.Attachment) ([]uint16, error)
 	// isOrphan reports whether the process that started it has ended.
 	isOrphan func() bool
 }
@@ -31,16 +34,17 @@ func StandBy(ctx context.Context, agent string, machine *records.Machine) error 
 	starter := os.Getppid()
 	return standby{
 		cgroup: "/sys/fs/cgroup", prober: prober, sandboxes: pod.Machine, agentIsAway: watchAgent(ctx, agent).isAway,
-		pods:     func() ([]netip.Addr, error) { return attachedPods(machine) },
-		isOrphan: func() bool { return os.Getppid() != starter },
+		pods:      func() ([]netns.Attachment, error) { return attachedPods(machine) },
+		listeners: listenersOf,
+		isOrphan:  func() bool { return os.Getppid() != starter },
 	}.run(ctx)
 }
 
-func attachedPods(machine *records.Machine) (all []netip.Addr, _ error) {
+func attachedPods(machine *records.Machine) (all []netns.Attachment, _ error) {
 	attachments, err := machine.Attachments()
 	for _, a := range attachments {
 		if a.Container != "" { // The machine's own address has none.
-			all = append(all, a.ID.Addr())
+			all = append(all, a)
 		}
 	}
 	return all, err
@@ -128,11 +132,14 @@ func (b standby) routes(duty *duty, s substitutes) (map[netip.AddrPort]netip.Add
 	s.unsure.failOnly(w.UnreadyProbes)
 	var unfound error
 	if away {
-		var pods []netip.Addr
+		var pods []netns.Attachment
 		pods, unfound = b.pods()
-		for _, ip := range pods {
-			if !slices.Contains(w.Covered, ip) {
-				routes[netip.AddrPortFrom(ip, anyPort)] = s.unsure.at
+		for _, a := range pods {
+			if slices.Contains(w.Covered, a.ID.Addr()) {
+				continue
+			}
+			for _, port := range b.portsThatMayPass(a) {
+				routes[netip.AddrPortFrom(a.ID.Addr(), port)] = s.unsure.at
 			}
 		}
 		for _, at := range w.Ports {
@@ -155,6 +162,17 @@ func (b standby) routes(duty *duty, s substitutes) (map[netip.AddrPort]netip.Add
 		}
 	}
 	return routes, errors.Join(unknown, unlisted, unread, unfound)
+}
+
+// portsThatMayPass leaves out those on which a pod does not listen, since their probes would fail even if the agent were there.
+func (b standby) portsThatMayPass(a netns.Attachment) []uint16 {
+	ports, err := b.listeners(a)
+	slices.Sort(ports)
+	ports = slices.Compact(ports)
+	if err != nil || len(ports) > maxListeners { // In case of doubt, the pod is kept alive.
+		return []uint16{anyPort}
+	}
+	return ports
 }
 
 // anyPort has a detour divert all the ports of an address that have no route of their own.

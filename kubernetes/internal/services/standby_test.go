@@ -16,7 +16,9 @@ import (
 	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/net/netns"
 	"perch.example/perch/internal/runtime/pod"
+	"perch.example/perch/tests/known"
 )
 
 // A node has no route to any pod, so a probe passes only if it is diverted.
@@ -30,10 +32,11 @@ func newNode(t *testing.T, cgroup string, tasks ...addr.ID) *node {
 	n := new(node)
 	n.standby = standby{
 		cgroup: cgroup, prober: filepath.Base(os.Args[0]), sandboxes: pod.Sandboxes(filepath.Join(t.TempDir(), "sandboxes")), agentIsAway: n.away.Load, isOrphan: n.orphaned.Load,
-		pods: func() (all []netip.Addr, _ error) {
+		listeners: listenersOf, // which fails, since these pods have no namespaces
+		pods: func() (all []netns.Attachment, _ error) {
 			for _, task := range tasks {
 				if !n.empty.Load() {
-					all = append(all, task.Addr())
+					all = append(all, netns.Attachment{ID: task})
 				}
 			}
 			return all, nil
@@ -99,26 +102,26 @@ func TestTheStandbyKeepsPodsAliveWithoutTheAgent(t *testing.T) {
 	if cgroup == "" {
 		return
 	}
-	const known, newer addr.ID = 1, 2
+	const seen, newer addr.ID = 1, 2
 	get := func(path string) *corev1.Probe {
 		return &corev1.Probe{ProbeHandler: corev1.ProbeHandler{HTTPGet: &corev1.HTTPGetAction{Port: intstr.FromInt32(8080), Path: path}}}
 	}
 	var p corev1.Pod
-	p.Status.PodIP, p.Spec.Containers = known.Addr().String(), []corev1.Container{{Name: "web", LivenessProbe: get("/live"), ReadinessProbe: get("/ready")}}
+	p.Status.PodIP, p.Spec.Containers = seen.Addr().String(), []corev1.Container{{Name: "web", LivenessProbe: get("/live"), ReadinessProbe: get("/ready")}}
 	p.Status.ContainerStatuses = []corev1.ContainerStatus{{Name: "web", Ready: true, Started: new(true)}}
-	n := newNode(t, cgroup, known, newer)
+	n := newNode(t, cgroup, seen, newer)
 	services := must(openDuty(n.sandboxes))
 	must(0, errors.Join(services.take(willFor([]corev1.Pod{p})), services.Close()))
 	n.away.Store(true)
 	n.start(t)
 	eventually(t, "only liveness passes", func() bool {
-		return status(known, "/live") == http.StatusOK && status(known, "/ready") == http.StatusServiceUnavailable && status(newer, "/any") == discarded
+		return status(seen, "/live") == http.StatusOK && status(seen, "/ready") == http.StatusServiceUnavailable && status(newer, "/any") == discarded
 	})
-	if connects(known, 81) {
+	if connects(seen, 81) {
 		t.Error("a port with no liveness probe is excused")
 	}
 	n.away.Store(false)
-	eventually(t, "probes reach the pods again", func() bool { return !connects(known, 8080) && !connects(newer, 8080) })
+	eventually(t, "probes reach the pods again", func() bool { return !connects(seen, 8080) && !connects(newer, 8080) })
 }
 
 func TestTheStandbyMakesNoSilentPodReady(t *testing.T) {
@@ -147,6 +150,33 @@ func TestTheStandbyMakesNoSilentPodReady(t *testing.T) {
 	}
 	eventually(t, "the unseen pod keeps its last result", func() bool { return status(unseen, "/ready") == discarded })
 	eventually(t, "the twin gets ready", func() bool { return status(twin, "/ready") == http.StatusOK })
+}
+
+func TestTheStandbyPassesAnUnseenPodsProbesOnlyWhereItListens(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	const unseen addr.ID = 1
+	n := newNode(t, cgroup, unseen)
+	n.listeners = func(netns.Attachment) ([]uint16, error) { return ownListeners() }
+	for network, port := range map[string]string{"tcp6": ":80", "tcp4": ":81"} {
+		defer must(net.Listen(network, port)).Close()
+	}
+	n.away.Store(true)
+	n.start(t)
+	eventually(t, "its open ports pass", func() bool { return connects(unseen, 80) && connects(unseen, 81) })
+	if connects(unseen, 82) {
+		t.Error("a port on which nothing listens passes")
+	}
+
+	must(0, errors.Join(n.sandboxes.NoteTask("unseen", unseen), n.sandboxes.CloseGate(t.Context(), "unseen")))
+	s := substitutes{new(substitute), new(substitute), new(substitute)}
+	var passes error
+	if _, diverted := must(n.routes(must(openDuty(n.sandboxes)), s))[netip.AddrPortFrom(unseen.Addr(), anyPort)]; diverted {
+		passes = errors.New("a frozen pod passes probes of the ports on which nothing listens")
+	}
+	known.Fails(t, "probe-standby-makes-an-unready-pod-ready", passes)
 }
 
 func TestAStandbyEndsOnlyWhenItIsSpare(t *testing.T) {
