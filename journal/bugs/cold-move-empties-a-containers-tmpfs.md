@@ -32,14 +32,27 @@ The engine then watched the container for 2 s, and started it again with an empt
 
 The second has a cure, but no length of trial cures the first. The wrong guess was that a container which cannot use its old files says so at once. Both scripts hold again without the commit.
 
-## Why no third try was made
+## A third try, with a trial that never ends, failed as well
+
+It was the second try, but the watch went on in the background for good, so that a container which failed at any later time was started again with an empty tmpfs. It was built and played, and never merged.
+
+| Script | Result |
+|---|---|
+| `aborted-cold-move-empties-a-tmpfs` | It held: the container had its file. |
+| `aborted-cold-move-ends-a-container-that-starts-slowly` | It held: the container failed once, and then ran. |
+| `aborted-cold-move-hangs-a-container-on-its-old-lock`, which is new | **It failed.** The entry point waits for its lock and never exits, so the container ran and never served. |
+
+So the wrong guess was not the trial's length, but that a container which cannot use its old files says so at all. Such a watch would also run a job a second time if that failed months later.
+
+## Why no rule can work
 
 Take two containers that each have a directory `lock` in a tmpfs when they stop. One's entry point runs `mkdir lock` and exits if that fails, at any later time. The other reads its saved work from there.
-Their files, settings and histories can be the same, so any rule treats them alike. It either ends the first, which survives every restart today, or empties the second. To try one way and then the other needs a trial of no bounded length.
+Their files, settings and histories can be the same, so any rule treats them alike. It either ends the first, which survives every restart today, or empties the second. To try one way and then the other needs a sign of failure, and the third try met a container that gives none.
 
-That leaves two ways out, and both were rejected on paper:
+That leaves these ways out, which were rejected on paper:
 
 - Refuse a cold move while a tmpfs has a file. Pid files and sockets in `/run` and `/tmp` are ordinary, and a cold move is a drain's last resort.
 - Save the files on disk beside the container. It would still not have them, and secrets are put in a tmpfs to keep them off the disk.
+- Keep the old tmpfs mounted on the host. The container would still not have its files, and they would take its pod's or its host's memory while it fills a new one.
 
 Only the container's owner knows which kind it is, and can say so with a volume or with `perch.example/cold=forbid`.

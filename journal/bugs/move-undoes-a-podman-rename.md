@@ -17,4 +17,13 @@ Podman's names come from its store's list of containers. `podman inspect` would 
 - containerd has no hook on a change of labels.
 - By Podman's sources, a rename opens no file of the container's on which a lease could hold it. It takes only the container's lock in shared memory, and the locks of the whole store. Holding those would stop Podman for every container, and a rename that had waited would then succeed.
 
+**Two attempts failed,** both played by hand on Podman 4.3.1 with a move held in its freeze or a running container:
+
+| Attempt | Result |
+|---|---|
+| Hold the container's own lock through the freeze, by a `podman inspect` that waits for the lease | The rename waited. When the move had committed it went on, exited 0, and was lost. |
+| Make the container's exit file a loop of links, so that Podman cannot read its state | The rename failed. But `podman ps` then left the running container out, which is another wrong answer. By Podman's sources that file is not read once the container has exited, so the rename would succeed again until the removal. |
+
+What is left to try is to carry the edit: the source would read the name once more as it removes the record, and send it to the target. That needs a message between agents after a move has ended, and a rule for a name that the target has given away.
+
 **Tests.** That script, and `TestAnEditOfTheRecordDuringAMoveIsKept`. `TestARenameAfterTheLastRoundFailsOrIsKept` is expected to fail.

@@ -26,4 +26,8 @@ If that root has changed since, the pod has an obstacle, which the controller he
 
 Such a pod is refused and not carried, since nothing can keep kubelet from the files. The check is missed for a pod that an older `perch-runc` started, and for a root that changes between the check and the twin's start (`pod-move-opens-a-claim-whose-root-has-just-changed`).
 
+**Why no check can close that gap.** The twin's kubelet reads the root as it mounts the claim, before it calls the runtime or a network plugin, and so before any code of Perch's runs for the twin. The pod runs on meanwhile, since its freeze needs the twin's containers.
+So the pod can change the root after any check, and before kubelet reads it. To set the modes back afterwards would undo the pod's own changes of that time, and the pod would have seen the wider ones.
+Only a twin without the `fsGroup` is safe from kubelet, and the table says what that breaks. A second check as the twin is given its node would narrow the gap, and was not built.
+
 **Tests.** `TestATwinLeavesTheModesOfAClaimsFilesAlone`, `TestARootCountsAsChangedOnlyIfKubeletHadGivenItTheGroup`, the first two scripts, and `perch-drain-opens-a-claim-whose-root-is-private`.

@@ -15,6 +15,12 @@ Probes over TCP and gRPC have no such answer, so they follow that word. A twin w
 
 **Cost.** kubelet records each discarded probe in an Event. While `perch-services` is away, the twin of an unready pod passes no HTTP startup probe, so its move waits.
 
-**Still open.** A TCP or gRPC readiness probe passes if `perch-services` has not seen that it fails (`probe-standby-passes-an-unseen-pods-tcp-probe`). Such a probe looks just like a liveness probe, whose failure would kill the pod.
+**A pod that `perch-services` had not seen** still passed its TCP readiness probe while the agent was away (`probe-standby-passes-an-unseen-pods-tcp-probe`). The standby need not know which kind of probe that is: a port on which nothing listens would fail either kind.
+So it now asks the pod's network namespace for its listeners, and diverts only those ports (`services/listeners.go`). That costs two netlink requests for each such pod in each round, and only while both daemons are away.
 
-**Tests.** The first two scripts, and `TestTheStandbyMakesNoSilentPodReady`. `TestTheStandbyKeepsPodsAliveWithoutTheAgent` had demanded that an unseen pod's probes pass, and now demands that they be discarded.
+**Still open.** A gRPC readiness probe of such a pod passes if its server listens but does not serve. So does any TCP or gRPC readiness probe of a frozen pod, if `perch-services` has not seen it fail.
+
+No answer from a frozen pod's standby can be right. Take two pods that are frozen before they listen on a port: one has a readiness probe there, and the other a startup probe. The standby sees the same connection from kubelet for both, and kubelet has only two outcomes for it.
+A pass makes the first ready, and a failure can kill the second. So the standby would have to know the spec, which is the fix left to try: the webhook could write the probes into an annotation, and `perch-runc` into the sandbox's record.
+
+**Tests.** The three scripts, `TestTheStandbyPassesAnUnseenPodsProbesOnlyWhereItListens`, and `TestTheStandbyMakesNoSilentPodReady`. `TestTheStandbyKeepsPodsAliveWithoutTheAgent` had demanded that an unseen pod's probes pass, and now demands that they be discarded.
