@@ -219,7 +219,7 @@ func TestAColdMoveTellsAHealthChecksSignalFromAnOwnersInPodmansService(t *testin
 				return len(check) > 0 || must(filepath.Glob(s.a.inside("/run/perch-runc/containers/*/health-actions/*"))) != nil
 			})
 			if action == "kill" {
-				<-check
+				s.refused(<-check, "turned unhealthy")
 				s.equal("its state after the check", s.a.inspect("web", "{{.State.Status}}"), "running")
 				_, _ = s.a.try("podman", "--url", service, "kill", "web") // It may give up waiting for the cleanup, which the move holds back.
 				s.refused(moved(), "told to stop")

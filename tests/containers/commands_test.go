@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/tests/known"
@@ -29,23 +31,21 @@ func (m *machine) begin(args ...string) <-chan error {
 // awaitHeld returns once a command has ended, or waits for a move: at the gate, or for the lease that holds a copy back.
 func (m *machine) awaitHeld(result <-chan error) {
 	m.Helper()
-	m.eventually("the command waits", func() bool { return m.hasWaitingCommand() || len(result) > 0 })
-}
-
-func (m *machine) hasWaitingCommand() bool {
-	for _, p := range m.processes("bin/perch-runc") {
-		if name, _ := p.Comm(); name == "perch-runc" {
-			return true
-		}
-	}
-	for _, p := range m.processes("podman ") {
-		for _, thread := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", p.PID))) {
-			if place, _ := os.ReadFile(thread); strings.Contains(string(place), "lease") {
+	m.eventually("the command waits", func() bool {
+		for _, p := range m.processes("bin/perch-runc") {
+			if name, _ := p.Comm(); name == "perch-runc" {
 				return true
 			}
 		}
-	}
-	return false
+		return slices.ContainsFunc(m.processes("podman "), isBlockedOnLease) || len(result) > 0
+	})
+}
+
+func isBlockedOnLease(p procfs.Proc) bool {
+	return slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", p.PID))), func(thread string) bool {
+		place, _ := os.ReadFile(thread) // The thread may have ended.
+		return strings.Contains(string(place), "lease")
+	})
 }
 
 // restartsWell ends a test, since a runtime reads much of a container's record only at a start.
