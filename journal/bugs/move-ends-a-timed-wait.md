@@ -6,7 +6,44 @@
 
 **Cause.** The deadline is in a timer on the thread's kernel stack, and is gone once the thread has stopped. Linux fails the first group, and repeats the second for the time that was left at the stop. [Three cures had failed](move-still-disturbs-a-program.md#waits-with-a-timeout-open).
 
-## Open: a fix was built, and undone
+## The fix: shorten the timeout, and leave no code
+
+It covers `epoll_wait`, `epoll_pwait`, `select`, `pselect` and `ppoll`, in `trace/deadlines_amd64.go`.
+
+1. As in the first fix below, a BPF program at `hrtimer_cancel` notes the deadline as the stop wakes the thread. A note counts only if it is newer than the stop's start.
+2. The tracer puts that deadline, by the task's clock, in `rcx`, and a seal in `r11`. The `syscall` instruction overwrites both, so this mark is free, travels with the registers, and goes when the call is made again.
+3. Whoever lets the thread go gives the program's own call the time that is left. For `select` and its kin that is in the structure which the kernel updates anyway. For `epoll_wait` it is in `r10`.
+
+A task that has gone on is therefore an ordinary one, and 0.7 can move it.
+
+| Question | Answer |
+|---|---|
+| The kernel promises to keep `r10`. Why may it change? | The tracer reads the code after the call. If every path returns without naming `r10`, the ABI says that nobody wants it. Any other code gets `EINTR`, as before. That had been dismissed as a guess. |
+| What if no note was made? | `epoll_wait` keeps its `EINTR`. `select` takes the time that the kernel has written, counted from the tracer's look. |
+| Does a signal in the freeze still end the wait? | Yes. The result is `ERESTARTNOHAND`. Under CRIU it stays `EINTR` until the resume, as for endless waits. |
+| A standby stands frozen until its commit, with no tracer. | If that has lasted 50 ms, or the mover has been replaced, the waiting threads are stopped once more as they thaw. A shorter hold makes the wait late by that much. |
+| What if the mover is killed in a stop that has frozen no cgroup? | The wait is late by the length of that stop. |
+| And a target of 0.7? | It would not shorten the timeout, so notes are made only from cluster version 0.8. |
+
+**Cost.** Each mover at a source loads one more BPF program, with a map of about 1 MiB, and attaches it beside its checks. The first fix measured 40 to 145 ms for that, and 36 ns for each timer that the host cancels. A stop sets the registers of each such thread twice. No drain has been measured.
+
+**A wrong guess.** A test's `epoll_pwait` failed at every run, and the move was blamed. Its empty mask let the signal with which the test asks its question wake that thread.
+
+**Tests.** `TestAStopEndsNoTimedWait`, `TestOnlyAWrapperReturnsWithoutR10`, `TestATimedWaitGoesOnToItsDeadline`, `TestASignalInTheFreezeEndsATimedWait` and `TestEachEngineKeepsTheDeadlinesOfWaits`, and the scripts `move-ends-a-timed-wait` and `select-ends-late`. The three scripts that broke the first fix hold.
+
+## What remains
+
+These still get `EINTR`, as `TestAStopEndsNoOtherTimedWait` shows for three of them. The first fix covered most, and failed.
+
+| Wait | Why the second fix does not |
+|---|---|
+| `sigtimedwait`, `epoll_pwait2`, `semtimedop`, `io_getevents` | Their timeout is the program's own constant, which other threads may share. A shorter copy would lie below the red zone, where a handler that runs just before the call overwrites it. That gives a wrong timeout, which is worse. |
+| A socket's calls under `SO_RCVTIMEO` or `SO_SNDTIMEO` | The timeout belongs to the socket, and only code in the task could put it back. |
+| An `epoll_wait` that is inlined, or that had yet to sleep, or that `SIGSTOP` woke in the place of a parked first thread | The program may need `r10`, or there is no note. |
+
+They need the waiter, which a later release can use once every release that a cluster can go back to carries its code. Nothing is left to try in this one.
+
+## The first fix: built, and undone
 
 Commit 9b687222 fixed it, and ef8b2976 mended that. No release had either. An independent test then found three bugs in the fix, each worse than an `EINTR`:
 
@@ -16,9 +53,9 @@ Commit 9b687222 fixed it, and ef8b2976 mended that. No release had either. An in
 | [A reader took the next connection's data](moved-reader-takes-the-next-connections-data.md) | No call may be made long after the stop with a descriptor's number from before it. |
 | [A wait began again beside a parked thread](parked-first-thread-begins-anothers-wait-again.md) | A missing note must leave the `EINTR`. |
 
-The last two have small mends, but the first has none within one release, so all of it was taken out. The scripts `move-ends-a-timed-wait` and `select-ends-late` fail again. The rest of this page describes the code of those commits.
+The last two have small mends, but the first has none within one release, so all of it was taken out. The rest of this page describes the code of those commits.
 
-## The design
+### Its design
 
 1. While a move lasts, a BPF program runs at the tracepoints `hrtimer_cancel` and `timer_cancel`. If a thread that is being stopped cancels the timer that it slept on, the program notes that timer's end by the thread's own clock (`trace/wakeups_amd64.go`).
 2. The tracer writes that end in a frame below the red zone, and points the thread at the **waiter**: 140 bytes of code beside the [finisher](stop-cuts-a-transfer-short.md), whose gate unwinders already know (`trace/waiter_amd64.go`).
@@ -34,7 +71,7 @@ The end is absolute, and a task's clock counts the freeze. So nothing has to be 
 | What if a handler has interrupted the waiter, and runs at the freeze? | The [search for handlers](clock-read-under-a-handler.md) passes over frames that return to the gate, and a standby gets the code whenever its source has it. Otherwise every signal that ended such a wait would leave a stale frame that could pin its task. |
 | And a target of 0.7? | It would not give the copy that code, so the fix begins at cluster version 0.8. |
 
-## Options for finding the deadline
+### Options for finding the deadline
 
 | Option | Verdict |
 |---|---|
@@ -48,7 +85,7 @@ The end is absolute, and a task's clock counts the freeze. So nothing has to be 
 - A `SIGSTOP` that waits for the process was taken to mean that this thread is being stopped. Only the first thread is, until that has passed it on. Another could have noted one wait's end, and had it used for its next.
 - A thread without a filter was taken to be free to make any call. In seccomp's strict mode the waiter would have killed it.
 
-## Cost
+### Its cost
 
 These were measured on four cores of a machine with a load of 60 to 90, so they are rough.
 
@@ -62,7 +99,7 @@ In whole moves by a standby, a container with eight threads in `epoll_wait` unde
 
 The first stop is the one as the rounds begin. To attach the programs took 40 ms, and 100 to 145 ms soon after they were detached. So that runs beside the checks, and they stay for 2 s after a move. Their notes take 1.8 MiB of the kernel's memory.
 
-## What still differed
+### What still differed
 
 - A handler that runs between the waiter's reading of the clock and its call does not end the wait. Linux has the same gap, of a few instructions, at any call that it restarts.
 - `connect` under `SO_SNDTIMEO`, a send with `MSG_FASTOPEN`, and `io_uring_enter` still get `EINTR`. So does every wait on a kernel without those tracepoints, where the move warns of it, or whose vDSO has under 672 bytes to spare.

@@ -12,6 +12,8 @@ Setting that result before the dump would be simpler, but CRIU turns it into a p
 
 ## Waits with a timeout: open
 
+[The commonest have since been fixed](move-ends-a-timed-wait.md), by the cure that is called a guess below.
+
 `move-ends-a-timed-wait`. The deadline is on the kernel's stack, and gone once the thread stops. A repeat with the whole timeout would make an event loop's timers late, where `EINTR` does not.
 A shorter one must be in a register that the call is to leave unchanged, so the thread would need code of ours to return through, which no unwinder knows.
 

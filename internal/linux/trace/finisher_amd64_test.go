@@ -42,16 +42,18 @@ var stops = map[string]func(pid int) error{
 		must(0, unix.Kill(pid, unix.SIGSTOP))
 		for errors.Is(unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED, nil), unix.EINTR) {
 		}
-		return errors.Join(LeaveVDSO(threadsOf(pid)), unix.Kill(pid, unix.SIGCONT))
+		return errors.Join(LeaveVDSO(threadsOf(pid), time.Time{}), unix.Kill(pid, unix.SIGCONT))
 	},
 }
 
-func compileTransfers(t *testing.T) string {
+func compileTransfers(t *testing.T) string { return compileCases(t, "transfers") }
+
+func compileCases(t *testing.T, name string) string {
 	if os.Geteuid() != 0 {
 		t.Skip("tracing needs root")
 	}
-	program := filepath.Join(t.TempDir(), "transfers")
-	if out, err := exec.Command("gcc", "-O1", "-w", "-fexceptions", "-pthread", "-o", program, "testdata/transfers.c").CombinedOutput(); err != nil {
+	program := filepath.Join(t.TempDir(), name)
+	if out, err := exec.Command("gcc", "-O1", "-w", "-fexceptions", "-pthread", "-o", program, "testdata/"+name+".c").CombinedOutput(); err != nil {
 		t.Fatalf("gcc: %v\n%s", err, out)
 	}
 	return program

@@ -11,7 +11,10 @@ import (
 
 // Frozen is a process all of whose threads the calling thread holds as their tracer. They run on if that thread ends, so
 // a caller that is killed does no harm.
-type Frozen struct{ threads group }
+type Frozen struct {
+	threads group
+	waits   *waitKeeper
+}
 
 // Freeze stops a running process. The caller must be locked to its thread, and end that thread after [Frozen.Thaw] or a
 // failure, since only that frees a thread which was slow to stop.
@@ -21,8 +24,8 @@ type Frozen struct{ threads group }
 //
 // parked may be nil. Otherwise the caller is in its Run.
 func Freeze(pid int, parked *Parked, clockCode Code, likely ...int) (*Frozen, error) {
-	f := &Frozen{threads: parked.group()}
-	stopped, err := f.threads.stop(pid, clockCode, likely)
+	f := &Frozen{threads: parked.group(), waits: newWaitKeeper(pid, time.Now())}
+	stopped, err := f.threads.stop(pid, clockCode, likely, f.waits)
 	if err == nil {
 		err = f.awaitEnds(pid, stopped)
 	}
@@ -50,6 +53,8 @@ func (f *Frozen) awaitEnds(pid, stopped int) error {
 
 // Thaw lets the threads run.
 func (f *Frozen) Thaw() {
+	f.waits.shortenAll()
+	f.waits.close()
 	for _, t := range f.threads {
 		_ = t.ptrace(unix.PTRACE_DETACH, 0) // It may have ended.
 	}

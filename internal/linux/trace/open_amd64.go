@@ -40,7 +40,11 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if _, err := all.stop(pid, Code{}, nil); err != nil { // or another thread might fork while the file is open
+		waits := newWaitKeeper(pid, time.Now())
+		defer waits.close()
+		_, err := all.stop(pid, Code{}, nil, waits) // or another thread might fork while the file is open
+		waits.shortenAll()
+		if err != nil {
 			return err
 		}
 		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}
@@ -73,12 +77,13 @@ const firstAlone = 5 * time.Millisecond
 
 // stop stops all of a process's threads, and counts them. Any others are ending. The group may already have some that are parked.
 // The first goes first, since an exec of its own could bring others unseen.
-func (g *group) stop(pid int, outside Code, likely []int) (stopped int, failure error) {
-	s := &stopping{deadline: time.Now().Add(stopPatience), outside: outside}
+func (g *group) stop(pid int, outside Code, likely []int, waits *waitKeeper) (stopped int, failure error) {
+	s := &stopping{deadline: time.Now().Add(stopPatience), outside: outside, waits: waits}
 	defer s.stacks.close()
 	defer func() {
 		if len(s.slow) > 0 {
-			g.giveUp(s.slow)
+			waits.shortenAll()
+			g.giveUp(s.slow, waits.began)
 		}
 	}()
 	first, seen := Thread(pid), map[int]bool{pid: true}
@@ -131,6 +136,7 @@ type stopping struct {
 	deadline time.Time
 	outside  Code
 	stacks   stackReader
+	waits    *waitKeeper
 	// slow have not stopped in time, so the stop fails.
 	slow []Thread
 	// inHandler fails it too, but the other threads must stop all the same, or they could not be let go.
@@ -138,7 +144,7 @@ type stopping struct {
 }
 
 func (s *stopping) settle(t Thread, sleepers *sleeperSearch) error {
-	err := t.settle(s.deadline, s.outside, &s.stacks, sleepers)
+	err := t.settle(s.deadline, s.outside, &s.stacks, s.waits, sleepers)
 	if errors.Is(err, ErrSlow) && !isEnding(int(t)) {
 		s.slow = append(s.slow, t)
 	}
@@ -211,7 +217,7 @@ func isEnding(tid int) bool {
 }
 
 // settle waits for a stop that holds no signal back, and that is outside some code.
-func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, sleepers *sleeperSearch) error {
+func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, waits *waitKeeper, sleepers *sleeperSearch) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(deadline, &regs); err != nil {
 		return err
@@ -220,6 +226,9 @@ func (t Thread) settle(deadline time.Time, outside Code, stacks *stackReader, sl
 		return err
 	}
 	if err := t.finishTransfer(&regs); err != nil {
+		return err
+	}
+	if err := waits.keep(t, &regs); err != nil {
 		return err
 	}
 	if sleepers.take(t, &regs) {

@@ -227,7 +227,7 @@ func (p *Parked) Run(f func() error) (err error) {
 // Release lets the threads go.
 func (p *Parked) Release() {
 	if p != nil {
-		_ = p.Run(func() error { return releaseSlow(p.group(), Call.failsAtStop) }) // The tracer's end frees any that is still in its call.
+		_ = p.Run(func() error { return releaseSlow(p.group(), time.Time{}, Call.failsAtStop) }) // The tracer's end frees any that is still in its call.
 	}
 }
 
@@ -258,7 +258,7 @@ func (p *Parking) letsGo(process *Parked, t *parkedThread) bool {
 	if t.stoppedAt.Sub(t.interruptedAt) >= slowCall && time.Since(t.stoppedAt) < p.parkLimit(t.Thread) {
 		return false
 	}
-	process.do(func() { _ = releaseSlow([]Thread{t.Thread}, Call.failsAtStop) }) // It may have been killed.
+	process.do(func() { _ = releaseSlow([]Thread{t.Thread}, t.interruptedAt, Call.failsAtStop) }) // It may have been killed.
 	return true
 }
 

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,13 +62,18 @@ func (c Call) IsEndless() bool {
 // WaitsEndlessly reports whether its thread was stopped in such a call.
 func (c Context) WaitsEndlessly() bool { return callIn(&c.Regs).IsEndless() }
 
-// carryOnCall keeps the call of a thread that was running from ending because it was stopped.
-func (t Thread) carryOnCall() error {
+// carryOnCall keeps the call of a thread that was running from ending because it was stopped. began is from before that stop.
+func (t Thread) carryOnCall(began time.Time) error {
 	var regs unix.PtraceRegs
 	if err := t.registers(unix.PTRACE_GETREGS, &regs); err != nil {
 		return err
 	}
 	if err := t.finishTransfer(&regs); err != nil {
+		return err
+	}
+	waits := newWaitKeeper(int(t), began)
+	defer waits.close()
+	if err := waits.keep(t, &regs); err != nil {
 		return err
 	}
 	return t.repeatIn(&regs, Call.failsAtStop) // which had only just begun

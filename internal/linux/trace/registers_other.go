@@ -5,6 +5,8 @@ package trace
 import (
 	"errors"
 	"os"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,14 +21,14 @@ func resultIn(*unix.PtraceRegs) uint64               { panic(unsupported) }
 func withCall(unix.PtraceRegs, Call) unix.PtraceRegs { panic(unsupported) }
 func rewound(unix.PtraceRegs) unix.PtraceRegs        { panic(unsupported) }
 
-func (Thread) carryOnCall() error { return nil }
+func (Thread) carryOnCall(time.Time) error { return nil }
 
 func (Call) failsAtStop() bool { return false }
 
 func (Thread) mayAwaitDisk() bool { return false }
 
 // releaseSlow leaves them to the end of their tracer.
-func releaseSlow(slow []Thread, _ func(Call) bool) error {
+func releaseSlow(slow []Thread, _ time.Time, _ func(Call) bool) error {
 	if len(slow) > 0 {
 		return ErrSlow
 	}
@@ -44,6 +46,15 @@ func AddFinisher(int) error { return ErrUnfit }
 
 // WaitsEndlessly knows of no such call.
 func (Context) WaitsEndlessly() bool { return false }
+
+// KeepsDeadline is never so.
+func (Context) KeepsDeadline() bool { return false }
+
+// WatchWaits has nothing to watch for.
+func WatchWaits() (end func(), _ error) { return func() {}, nil }
+
+// ThawWaits only calls thaw.
+func ThawWaits(_ []int, _ *sync.WaitGroup, thaw func() error) error { return thaw() }
 
 // OpenIn needs x86-64.
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
@@ -67,7 +78,7 @@ func (*Caller) InsertAll(uint64, []Call) error { return errors.ErrUnsupported }
 func SaveThreads([]int) ([]Context, error) { return nil, nil }
 
 // LeaveVDSO moves no thread but on x86-64.
-func LeaveVDSO([]int) error { return nil }
+func LeaveVDSO([]int, time.Time) error { return nil }
 
 // RestoreThreads has nothing to restore.
 func RestoreThreads([]Context) ([]int, error) { return nil, nil }

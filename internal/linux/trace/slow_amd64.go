@@ -75,16 +75,16 @@ func (t Thread) mayAwaitDisk() bool {
 }
 
 // releaseSlow lets each of some interrupted threads go as soon as it has stopped, and has it carry on its call. If it fails, the
-// calling thread must end to free the rest.
-func releaseSlow(slow []Thread, repeats func(Call) bool) (failure error) {
+// calling thread must end to free the rest. began is as for a [waitKeeper].
+func releaseSlow(slow []Thread, began time.Time, repeats func(Call) bool) (failure error) {
 	for deadline := time.Now().Add(releaseTimeout); len(slow) > 0; {
 		slow = slices.DeleteFunc(slow, func(t Thread) bool {
-			err := t.releaseIfStopped(repeats)
+			err := t.releaseIfStopped(began, repeats)
 			if errors.Is(err, ErrSlow) && time.Now().Before(deadline) && t.mayBeCut() {
 				return false
 			}
 			if errors.Is(err, ErrSlow) { // It may have stopped since.
-				err = t.releaseIfStopped(repeats)
+				err = t.releaseIfStopped(began, repeats)
 			}
 			failure = errors.Join(failure, err)
 			return true
@@ -94,20 +94,22 @@ func releaseSlow(slow []Thread, repeats func(Call) bool) (failure error) {
 	return failure
 }
 
-func (t Thread) releaseIfStopped(repeats func(Call) bool) error {
+func (t Thread) releaseIfStopped(began time.Time, repeats func(Call) bool) error {
 	var regs unix.PtraceRegs
 	if _, err := t.awaitPlainStop(time.Time{}, &regs); err != nil {
 		return err
 	}
-	return errors.Join(t.finishTransfer(&regs), t.repeatIn(&regs, repeats), t.ptrace(unix.PTRACE_DETACH, 0))
+	waits := newWaitKeeper(int(t), began)
+	defer waits.close()
+	return errors.Join(t.finishTransfer(&regs), waits.keep(t, &regs), t.repeatIn(&regs, repeats), t.ptrace(unix.PTRACE_DETACH, 0))
 }
 
 // giveUp is for a stop that some threads have been too slow for. It lets the others go first.
-func (g *group) giveUp(slow []Thread) {
+func (g *group) giveUp(slow []Thread, began time.Time) {
 	for _, t := range *g {
 		if !slices.Contains(slow, t) {
 			_ = t.ptrace(unix.PTRACE_DETACH, 0) // It may have ended.
 		}
 	}
-	_ = releaseSlow(slow, Call.IsEndless) // The stop has failed in any case.
+	_ = releaseSlow(slow, began, Call.IsEndless) // The stop has failed in any case.
 }

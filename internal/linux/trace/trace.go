@@ -132,6 +132,7 @@ var tracing sync.RWMutex
 func Hold(tids []int, until time.Time) (failure error) {
 	tracing.RLock()
 	defer tracing.RUnlock()
+	began := time.Now()
 	var seized group
 	_ = seized.seize(tids, 0) // Any other has ended, or has another tracer.
 	var held, slow []Thread
@@ -141,9 +142,9 @@ func Hold(tids []int, until time.Time) (failure error) {
 		case errors.Is(err, ErrSlow):
 			slow, err = append(slow, t), nil
 		case err == nil && stop == requestedStop:
-			held, err = append(held, t), t.carryOnCall()
+			held, err = append(held, t), t.carryOnCall(began)
 		case err == nil:
-			err = errors.Join(t.carryOnCall(), t.Detach(stop))
+			err = errors.Join(t.carryOnCall(began), t.Detach(stop))
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -151,7 +152,7 @@ func Hold(tids []int, until time.Time) (failure error) {
 	for _, t := range held {
 		failure = errors.Join(failure, t.ptrace(unix.PTRACE_DETACH, 0))
 	}
-	return errors.Join(failure, releaseSlow(slow, Call.failsAtStop))
+	return errors.Join(failure, releaseSlow(slow, began, Call.failsAtStop))
 }
 
 // Continue sends a stopped process SIGCONT, and returns once that has told its parent, which it does as it wakes.

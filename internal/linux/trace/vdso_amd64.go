@@ -75,8 +75,9 @@ func (t Thread) burst(deadline time.Time, regs *unix.PtraceRegs) (isAtCall bool,
 }
 
 // LeaveVDSO has some threads of a process that job control has stopped run out of the vDSO. They are then on their way back
-// to that stop. It returns [ErrInHandler] if one will return there. It does the work of [FinishTransfers] too, to save a pass.
-func LeaveVDSO(tids []int) error {
+// to that stop. It returns [ErrInHandler] if one will return there. It does the work of [FinishTransfers] too, to save a pass,
+// and marks their timed waits for [Thread.KeepWait]. began is from before the stop.
+func LeaveVDSO(tids []int, began time.Time) error {
 	vdso, err := findVDSO(tids[0])
 	if errors.Is(err, ErrUnfit) { // It has none.
 		return nil
@@ -87,8 +88,13 @@ func LeaveVDSO(tids []int) error {
 	const timeout = 10 * time.Second // A thread may have to wait for its cgroup's next share of a processor.
 	var stacks stackReader
 	defer stacks.close()
+	waits := newWaitKeeper(tids[0], began)
+	defer waits.close()
 	return eachStopped(tids, func(d *detour) error {
 		if err := d.thread.finishTransfer(&d.regs); err != nil {
+			return err
+		}
+		if err := waits.markOnly(d.thread, &d.regs); err != nil {
 			return err
 		}
 		return d.thread.leave(vdso, &stacks, time.Now().Add(timeout), &d.regs)

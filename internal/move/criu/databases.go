@@ -160,7 +160,7 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 			stamp.At("source: databases surveyed")
 		}
 		if err == nil {
-			err = leaveClockCode(tree)
+			err = leaveClockCode(tree, b.stoppedAt)
 		}
 		if _, unknown := errors.AsType[mover.Obstacle](err); !unknown && !errors.Is(err, sqlite.ErrBusy) {
 			return told, err

@@ -63,11 +63,16 @@ type member struct {
 	charger  charger  // likewise
 	// podCharger is for a /dev/shm that other members have too.
 	podCharger charger
-	byStandby  bool // in the present move
-	paused     bool // by a checkpoint, or as a finished standby
-	stopped    bool // by a restore
-	due        bool // it has no process, and Resume must start it afresh
-	created    bool // by runc, which has yet to start it
+	// pausedAt is when this mover froze it in a move by a standby, if it did.
+	pausedAt time.Time
+	// lateWaits is the work that thawWaits has left running.
+	lateWaits sync.WaitGroup
+
+	byStandby bool // in the present move
+	paused    bool // by a checkpoint, or as a finished standby
+	stopped   bool // by a restore
+	due       bool // it has no process, and Resume must start it afresh
+	created   bool // by runc, which has yet to start it
 }
 
 // survey reads how the container runs now. A bundle in ownBundles is one that a move made.
@@ -306,9 +311,9 @@ func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
 		if err := endRepairs(Tree{Root: m.root}); err != nil {
 			mover.Warn(ctx, "its connections could not all be mended: "+err.Error())
 		}
-		err = m.runtime.Client().Resume(ctx, m.ID)
+		err = m.thawWaits(func() error { return m.runtime.Client().Resume(ctx, m.ID) })
 	case m.paused:
-		err = m.freezer.thaw()
+		err = m.thawWaits(m.freezer.thaw)
 	}
 	if err != nil {
 		return nil, err
@@ -337,6 +342,7 @@ func (m *member) resume(continued []int) (err error) {
 
 // dismiss ends any CRIU and runc that still wait for the freeze.
 func (m *member) dismiss() {
+	m.lateWaits.Wait()
 	m.charger.end()
 	m.podCharger.end()
 	for _, t := range m.Tmpfs {

@@ -69,6 +69,7 @@ type Pipeline struct {
 	loopback bool           // it may be held
 	paths    claim
 	urgency  urgency
+	waits    *waitWatch   // at the source, from before the first stop until the move has ended
 	signals  *signalWatch // at the source, from the stop until the copy resumes or ends
 
 	// parking has the threads that were in slow calls at the task's turn, until the freeze has stopped the rest.
@@ -130,6 +131,13 @@ func (p *Pipeline) clearImages(settings string) error {
 // PrepareCheckpoint implements mover.Mover.
 func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) (err error) {
 	defer func() { err = p.judgeSlowness(err) }()
+	p.waits.close()
+	p.waits = watchWaits(t)
+	defer func() {
+		if err != nil { // No Tidy need follow.
+			p.waits.close()
+		}
+	}()
 	if p.trees, err = p.listTrees(ctx, t); err != nil {
 		return err
 	}
@@ -159,6 +167,7 @@ func (p *Pipeline) PrepareCheckpoint(ctx context.Context, t mover.Task, preface 
 	if err := p.sendEngine(out); err != nil {
 		return err
 	}
+	p.waits.await(ctx)
 	if err := p.beginStandbys(out); err != nil {
 		return err
 	}
@@ -640,6 +649,7 @@ func (p *Pipeline) releaseLoopback(t mover.Task) error {
 // Tidy frees what the last move held. It is for after Resume, which packets wait for.
 func (p *Pipeline) Tidy() error {
 	p.urgency.end()
+	p.waits.close()
 	p.settings.close()
 	p.closePages()
 	err := errors.Join(p.workload.Tidy(), p.dir.clear(), p.paths.keep())
@@ -653,6 +663,7 @@ func (p *Pipeline) Tidy() error {
 func (p *Pipeline) Discard(ctx context.Context, t mover.Task) error {
 	p.urgency.end()
 	p.parking.Release()
+	p.waits.close()
 	p.reportLateSignals(t)
 	p.letGo()
 	p.closeStandbys() // first, since a process does not end until its tracer lets go

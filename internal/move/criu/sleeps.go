@@ -3,6 +3,7 @@ package criu
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // A sleep is a wait that a dump has interrupted. After SIGSTOP the kernel would carry it on, from a note that CRIU can
@@ -17,18 +18,26 @@ type sleep struct {
 	End instant
 	// Timeout is the argument that gives the call its timeout, which carrying it on changes for a moment. Release 0.6 sends none.
 	Timeout *uint64 `json:",omitempty"`
+	// KeepsDeadline says that it is a wait such as a timed epoll_wait, whose end is in its thread's registers if anywhere. Stack and
+	// Next are then zero, so that release 0.7 leaves the thread alone.
+	KeepsDeadline bool `json:",omitempty"`
 
 	tid int // Thread, in the mover's PID namespace
+	// stoppedAt is set if the thread may not have been given that end yet.
+	stoppedAt time.Time
 }
 
-// repeatEndlessWaits is for a tree that is to go on from its stop without a dump.
-func repeatEndlessWaits(tree Tree) error {
+// repeatWaits is for a tree that is to go on from its stop without a dump.
+func repeatWaits(tree Tree, stoppedAt time.Time) error {
 	restarts := map[int]string{}
 	ids, err := tree.ids(true)
 	for _, tid := range ids {
 		restarts[tid] = ""
 	}
 	all, unread := readSleeps(tree, restarts)
+	for i := range all {
+		all[i].stoppedAt = stoppedAt
+	}
 	resumeSleeps(slices.DeleteFunc(all, func(s sleep) bool { return s.End != 0 }))
 	return cmp.Or(err, unread)
 }

@@ -43,7 +43,9 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		if s.Call == unix.SYS_RESTART_SYSCALL {
 			s.Call = trace.RestartedCall(restarts[t.ID], args[0])
 		}
-		if !s.findEnd(t, args, offsets) {
+		if trace.NewCall(s.Call, args[:]...).MayKeepDeadline() {
+			s = sleep{Call: s.Call, KeepsDeadline: true}
+		} else if !s.findEnd(t, args, offsets) {
 			return nil
 		}
 		if s.End != 0 {
@@ -101,6 +103,9 @@ func (s sleep) carryOn(t trace.Thread) error {
 	stop, err := t.Wait()
 	if err := errors.Join(err, unix.PtraceGetRegs(int(t), &regs)); err != nil {
 		return err
+	}
+	if s.KeepsDeadline {
+		return errors.Join(t.KeepWait(&regs, s.Call, s.stoppedAt), t.Detach(stop))
 	}
 	if s.isHalfDone(regs) {
 		regs.Rip, regs.Rax, *trace.TimeoutIn(s.Call, &regs) = s.Next, interrupted, *s.Timeout

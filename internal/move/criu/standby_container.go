@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
@@ -137,7 +138,7 @@ func (l *leavingContainer) freeze() error {
 	if err := l.freezer.checkThawed(); err != nil {
 		return err
 	}
-	l.paused = true
+	l.paused, l.pausedAt = true, time.Now()
 	return l.freezer.freeze()
 }
 
@@ -319,7 +320,7 @@ func (a *arrivingContainer) hold() error {
 	if err := a.freezer.freeze(); err != nil {
 		return errors.Join(err, a.freezer.thaw()) // or its tracer could not kill it
 	}
-	a.paused = true
+	a.paused, a.pausedAt = true, time.Now()
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/kernelstate"
+	"perch.example/perch/internal/linux/trace"
 )
 
 // An Identity is what a standby must have from its start.
@@ -200,6 +201,11 @@ func (t *Standby) kill() error {
 }
 
 func (t *Standby) release() (failure error) {
+	given := make(map[trace.Thread]*unix.PtraceRegs, len(t.threads))
+	for _, th := range t.threads {
+		given[trace.Thread(th.tid)] = &th.general.Registers
+	}
+	trace.ShortenWaits(t.pid, given)
 	for _, tid := range t.tids {
 		// A thread that has been let go may already have ended the process.
 		if err := unix.PtraceDetach(tid); !errors.Is(err, unix.ESRCH) {

@@ -16,6 +16,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../../../internal/linux/trace/testdata/waits.h"
+
 #define RW (PROT_READ | PROT_WRITE)
 #define CHECK(condition) \
 	if (!(condition)) fprintf(stderr, "line %d: %m\n", __LINE__), exit(1)
@@ -136,10 +138,32 @@ static int between_readers(int first) {
 	return write(writer, sent, sizeof sent) == sizeof sent && !close(reader) && kept;
 }
 
+// Each wait goes on for no less than is left of it. If /shared/frozen was written in a freeze, each counts all the time until then.
+static int timed_waits(int first) {
+	static long before, after;
+	if (first) return before = monotonic_now(), begin_waits(HOUR), after = monotonic_now(), 1;
+	const long hour = HOUR * 1000000L, rounding = 2000000;
+	long frozen = after;
+	struct stat file;
+	struct timespec day;
+	if (!stat("/shared/frozen", &file)) {
+		frozen = monotonic_now(), clock_gettime(CLOCK_REALTIME, &day);
+		frozen -= (day.tv_sec - file.st_mtim.tv_sec) * 1000000000 + day.tv_nsec - file.st_mtim.tv_nsec;
+	}
+	for (struct wait *w = waits; w->name; w++) {
+		await_sleep(w);
+		long left = timeout_now(w);
+		if (w->has_ended || monotonic_now() + left < before + hour) return 0;
+		if (frozen > after && frozen + left > after + hour + rounding) return 0;
+	}
+	return 1;
+}
+
 static int look(const char *name, int first) {
 #define KIND(kind) \
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
+	KIND(timed_waits);
 	KIND(asynchronous_reads);
 	KIND(numa_policy);
 	KIND(mapped_memfd);

@@ -9,7 +9,7 @@
 #include <time.h>
 #include <unistd.h>
 
-#define HOUR 3600000
+#include "../../../internal/linux/trace/testdata/waits.h"
 
 static sigset_t only(int signal) {
 	sigset_t set = {0};
@@ -82,10 +82,36 @@ static int taken_overruns(void) {
 	return timer_getoverrun(timer) == 2 && end.earliest <= next && next <= end.latest && sigtimedwait(&set, 0, &(struct timespec){0}) < 0;
 }
 
+// No wait has ended, and each has been made again for no less than is left.
+static int timed_waits(void) {
+	long before = monotonic_now();
+	begin_waits(HOUR);
+	await_move();
+	for (struct wait *w = waits; w->name; w++) {
+		await_sleep(w);
+		long left = timeout_now(w);
+		if (left >= HOUR * 1000000L || monotonic_now() + left < before + HOUR * 1000000L) return 0;
+	}
+	return !wake_waits();
+}
+
+static void do_nothing(int signal) {}
+
+// Only the thread that waits takes the signal.
+static int signalled_wait(void) {
+	sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing, .sa_flags = SA_RESTART}, 0);
+	begin_wait(waits, HOUR);
+	only(SIGALRM);
+	await_move();
+	return !pthread_join(waits->thread, 0) && waits->result == -EINTR;
+}
+
 int main(int argc, char **argv) {
 	only(SIGUSR1);
 #define HABIT(f) if (!strcmp(argv[1], #f)) name(f() ? "kept" : "lost")
 	HABIT(distant_timers);
 	HABIT(taken_overruns);
+	HABIT(timed_waits);
+	HABIT(signalled_wait);
 	for (;;) pause();
 }
