@@ -82,6 +82,10 @@ func TestEachEngineKeepsTheDeadlinesOfWaits(t *testing.T) {
 	}
 }
 
+func TestCRIUCarriesATimerOfAContainersFirstThread(t *testing.T) {
+	newHolder(t, client.CRIU, []string{"timed_waits", "first_threads_timer"}).moveHolder(client.CRIU)
+}
+
 // CRIU cannot carry it without CAP_SYS_RESOURCE, which must not stop a standby.
 func TestAStandbyCarriesAContainerThatIsNotRoots(t *testing.T) {
 	newHolder(t, client.Standby, nil, "--user", "1000:1000").moveHolder(client.Standby)

@@ -3,9 +3,12 @@ package criu
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
+	"strings"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"golang.org/x/sys/unix"
@@ -38,6 +41,9 @@ func completeAlarms(tree Tree, images Images, from *clockReading) error {
 		if err := cmp.Or(view.err, err, unlisted); err != nil {
 			return err
 		}
+		if err := nameFirstThread(pid, s.ownID, &entry); err != nil {
+			return err
+		}
 		overruns := map[uint32]int64{}
 		for _, t := range entry.Tc.Timers.Posix {
 			const perThread, kindBits, runTime = 4, 3, 2 // as in MAKE_THREAD_CPUCLOCK
@@ -60,6 +66,29 @@ func completeAlarms(tree Tree, images Images, from *clockReading) error {
 		}
 		return err
 	})
+}
+
+// nameFirstThread mends the images of the timers that signal a process's first thread. In a PID namespace, CRIU 4.2 takes that
+// thread's id from memory that it has yet to set.
+func nameFirstThread(pid, ownID int, entry *core.CoreEntry) error {
+	text, err := os.ReadFile(procPath(pid, "timers"))
+	if err != nil {
+		return err
+	}
+	isFirsts := map[uint32]bool{}
+	var id uint32
+	for line := range strings.Lines(string(text)) {
+		_, _ = fmt.Sscanf(line, "ID: %d", &id) // That line comes first for each timer.
+		if line == fmt.Sprintf("notify: signal/tid.%d\n", pid) {
+			isFirsts[id] = true
+		}
+	}
+	for _, t := range entry.Tc.Timers.Posix {
+		if isFirsts[t.GetItId()] {
+			t.NotifyThreadId = new(int32(ownID))
+		}
+	}
+	return nil
 }
 
 // addOverruns writes them in the waiting signals of a thread's image, as the kernel would at their delivery.

@@ -159,11 +159,23 @@ static int timed_waits(int first) {
 	return 1;
 }
 
+// A timer signals the first thread, as one of Go's profiler does.
+static int first_threads_timer(int first) {
+	static timer_t timer;
+	struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMIN, ._sigev_un._tid = getpid()};
+	if (first) return !timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer);
+	char text[512] = "", wanted[64];
+	int fd = open("/proc/self/timers", O_RDONLY);
+	sprintf(wanted, "signal/tid.%d\n", getpid());
+	return read(fd, text, sizeof text - 1) > 0 && !close(fd) && strstr(text, wanted);
+}
+
 static int look(const char *name, int first) {
 #define KIND(kind) \
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
 	KIND(timed_waits);
+	KIND(first_threads_timer);
 	KIND(asynchronous_reads);
 	KIND(numa_policy);
 	KIND(mapped_memfd);
