@@ -85,7 +85,7 @@ func playStops(t *testing.T, program, name string, times int, stop func(pid int)
 
 func TestAStopCutsNoTransferShort(t *testing.T) {
 	program := compileTransfers(t)
-	for name, times := range map[string]int{"blocked": 3, "busy": 100, "handled": 2, "cancelled": 2, "reset": 2, "peeking": 2} {
+	for name, times := range map[string]int{"blocked": 3, "busy": 100, "handled": 2, "cancelled": 2, "reset": 2, "peeking": 2, "peeking_by_offset": 2, "urgent": 2} {
 		for how, stop := range stops {
 			t.Run(name+"/"+how, func(t *testing.T) {
 				if err := playStops(t, program, name, times, stop); err != nil {

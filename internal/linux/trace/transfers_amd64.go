@@ -128,6 +128,10 @@ func (t *transfer) putRest(done uint64, f *finisherFrame, at uint64) {
 	bufferAt, messagesAt := at+uint64(unsafe.Offsetof(f.buffer)), at+uint64(unsafe.Offsetof(f.messages))
 	first, second := &f.pieces[0], &f.pieces[1]
 	f.number, first.size, second.size = t.Number, f.buffer.size, sizeOf(later)
+	firstFlags := t.flags
+	if second.size > 0 { // Only the last byte is urgent.
+		firstFlags &^= unix.MSG_OOB
+	}
 	switch t.Number {
 	case unix.SYS_SENDFILE: // It has advanced its offset.
 		first.args = [4]uint64{fd, t.Args[1], t.Args[2], f.buffer.size}
@@ -140,7 +144,7 @@ func (t *transfer) putRest(done uint64, f *finisherFrame, at uint64) {
 			{vectorAt: bufferAt, count: 1, control: t.control.start, controlSize: t.control.size},
 			{vectorAt: laterAt, count: uint64(len(later)), control: t.control.start, controlSize: t.control.size},
 		}
-		first.args, second.args = [4]uint64{fd, messagesAt, t.flags}, [4]uint64{fd, messagesAt + unix.SizeofMsghdr, t.flags}
+		first.args, second.args = [4]uint64{fd, messagesAt, firstFlags}, [4]uint64{fd, messagesAt + unix.SizeofMsghdr, t.flags}
 	default:
 		first.args = [4]uint64{fd, f.buffer.start, f.buffer.size, t.flags}
 	}
@@ -181,7 +185,11 @@ func (t *transfer) blocking(tid int) (_ readiness, isWhole bool) {
 }
 
 func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
-	if t.flags&^(plainFlags|unix.MSG_PEEK) != 0 || !t.isOutput && t.flags&unix.MSG_WAITALL == 0 {
+	known := uint64(plainFlags | unix.MSG_PEEK)
+	if t.isOutput { // A Unix socket marks nothing until the call is whole, and TCP marks each part in any case.
+		known |= unix.MSG_OOB
+	}
+	if t.flags&^known != 0 || !t.isOutput && t.flags&unix.MSG_WAITALL == 0 {
 		return r, false
 	}
 	fd, err := borrowFrom(tid, theirs)
@@ -215,8 +223,8 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	}
 	if !t.isOutput && t.flags&unix.MSG_PEEK != 0 {
 		offset, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF) // TCP has it only since Linux 6.9.
-		t.isRepeatable = err != nil || offset < 0
-		return r, isStream && !isUnix && t.isRepeatable // A Unix socket's peek never waits for more.
+		t.isRepeatable = err != nil || offset < 0                                // Otherwise the offset has advanced, and the rest follows on from there.
+		return r, isStream && !isUnix                                            // A Unix socket's peek never waits for more.
 	}
 	return r, isStream && (!isUnix || !t.hasControlRoom) // Without that room, the rest would drop any descriptors that come with it.
 }

@@ -56,6 +56,25 @@ static long by_sendmsg_with_control(int fd, char *data) {
 
 static long by_recvmsg_with_room(int fd, char *data) { return recvmsg(fd, &(struct msghdr){0, 0, PARTS(data), 5, (char[64]){0}, 64}, MSG_WAITALL); }
 
+static long by_urgent_send(int fd, char *data) { return send(fd, data, TRANSFER, MSG_OOB); }
+static long by_urgent_sendmsg(int fd, char *data) { return sendmsg(fd, MESSAGE(data), MSG_OOB); }
+
+// Each is whole, and only its last byte is urgent.
+static const char *urgent(void) {
+	struct transfer all[] = {{"send", unix_pair, by_urgent_send}, {"sendmsg", unix_pair, by_urgent_sendmsg}, {0}};
+	int pair[2];
+	if (unix_pair(pair) || send(pair[1], "", 1, MSG_OOB) < 0) return await_stops(), NULL; // The kernel lacks that.
+	begin_transfers(all);
+	await_stops();
+	for (struct transfer *t = all; t->name; t++) {
+		char *got = malloc(TRANSFER), last;
+		if (recv(t->ends[0], got, TRANSFER - 1, MSG_WAITALL) != TRANSFER - 1 || memcmp(got, pattern(), TRANSFER - 1)) return t->name;
+		pthread_join(t->thread, 0);
+		if (t->result != TRANSFER || recv(t->ends[0], &last, 1, MSG_OOB) != 1 || last != pattern()[TRANSFER - 1]) return t->name;
+	}
+	return 0;
+}
+
 static struct transfer other_transfers[] = {
 	{"pwritev2", pipe, by_pwritev2},
 	{"sendmsg with control data to TCP", tcp_pair, by_sendmsg_with_control},
@@ -75,10 +94,21 @@ static const char *blocked(void) {
 }
 
 static long peeked;
+static char peeked_bytes[2 * FIRST_PART];
 
-static void *peek(void *fd) {
-	static char room[2 * FIRST_PART];
-	return peeked = recv(*(int *)fd, room, sizeof room, MSG_PEEK | MSG_WAITALL), NULL;
+static void *peek(void *fd) { return peeked = recv(*(int *)fd, peeked_bytes, sizeof peeked_bytes, MSG_PEEK | MSG_WAITALL), NULL; }
+
+static const char *peeking_by_offset(void) {
+	int ends[2];
+	pthread_t thread;
+	if (tcp_pair(ends)) abort();
+	setsockopt(ends[0], SOL_SOCKET, SO_PEEK_OFF, &(int){0}, sizeof(int)); // A kernel that lacks it only tests less.
+	if (write(ends[1], pattern(), FIRST_PART) != FIRST_PART || pthread_create(&thread, 0, peek, ends)) abort();
+	usleep(20000); // So does a stop that comes before the call.
+	await_stops();
+	if (write(ends[1], pattern() + FIRST_PART, FIRST_PART) != FIRST_PART) abort();
+	pthread_join(thread, 0);
+	return peeked == 2 * FIRST_PART && !memcmp(peeked_bytes, pattern(), peeked) ? 0 : "it has not seen the stream's start";
 }
 
 static const char *peeking(void) {
@@ -239,6 +269,8 @@ int main(int argc, char **argv) {
 #define CASE(f) if (!strcmp(argv[1], #f)) return dprintf(1, "%s\n", f() ?: "kept") < 0
 	CASE(blocked);
 	CASE(peeking);
+	CASE(peeking_by_offset);
+	CASE(urgent);
 	CASE(rare);
 	CASE(busy);
 	CASE(handled);
