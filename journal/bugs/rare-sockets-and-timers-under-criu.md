@@ -4,4 +4,4 @@
 
 | Bug | Cause | Left to try |
 |---|---|---|
-| `go-program-under-its-profiler-never-moves` | Not established. A C container whose timer signals its first thread aborts too, so it may be that thread's id in a PID namespace. | |
+| `go-program-under-its-profiler-never-moves` | The first thread's id in a PID namespace. | Nothing: it [has been fixed](criu-loses-the-first-threads-timer.md). |

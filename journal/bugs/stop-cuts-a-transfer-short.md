@@ -19,7 +19,8 @@ At each stop the tracer reads the registers, as it did already. If they show a p
 One `PTRACE_SETREGS` makes the change, so a tracer that dies leaves either the short count or the whole call. A later stop that cuts the finisher's own call folds the counts back into the program's registers, and begins afresh.
 
 It covers `write`, `writev`, `send`, `sendto` and `sendmsg` to a pipe, terminal or stream socket, `sendfile` to a socket or file, `recv`, `recvfrom` and `recvmsg` with `MSG_WAITALL`, `getrandom`, and reads of `/dev/zero` and `/dev/urandom`.
-It also covers `pwritev2` and the other calls with an offset, which it finishes in their plain forms if seccomp allows those, and `sendmsg` and `recvmsg` with control data on TCP. A cut `MSG_PEEK` has consumed nothing, so it is simply made again.
+It also covers `pwritev2` and the other calls with an offset, which it finishes in their plain forms if seccomp allows those, and `sendmsg` and `recvmsg` with control data on TCP. A cut `MSG_PEEK` has consumed nothing, so it is simply made again, unless `SO_PEEK_OFF` has it go on like any `recv`.
+`MSG_OOB` goes with the last call: a Unix socket marks nothing until a send is whole, and TCP marks each part even without a stop.
 `splice` and `copy_file_range` return short counts without any stop, so their callers loop.
 
 | Question | Answer |
@@ -42,10 +43,21 @@ These lose the rest, and are listed as `move-can-still-cut-a-transfer-short`:
 
 - **A mover that is killed between its stop of a thread and its look at it.** Nothing can be put in a thread's way without stopping it first. CRIU's freeze has no such gap, since `SIGSTOP` outlasts the mover, and the next one looks. Nor is a thread looked at that gets no processor for 10 s.
 - **`recvmsg` with `MSG_WAITALL` and room for control data**, on a Unix socket or once such data has come. The kernel has overwritten the size of that room, and a call without it would drop the descriptors that come later.
-- **`MSG_ZEROCOPY`, `MSG_OOB`, `RWF_NOSIGNAL`, and a peek with `SO_PEEK_OFF`.** A second call with one of the first two would give a second notice or mark. Without `MSG_ZEROCOPY`, the first notice could free the buffer while the rest is still read from it. The last two were not tried.
+- **`MSG_ZEROCOPY`.** A second call would give a second notice, and shift the numbers of all later ones. Without the flag, the first notice could free the buffer while the rest is still read from it.
+- **`RWF_NOSIGNAL`.** That is a sixth argument, whose register the finisher needs. A plain `writev` could kill the process with `SIGPIPE`.
 - Processors other than x86-64, and a vDSO with under 512 bytes to spare after its code.
 
-A standby's freeze and the throttle could stop by `SIGSTOP` too, which would close the first gap. That is left to try. Its price is that each parent hears of every stop, and that a killed mover leaves a throttled task stopped.
+**A refusal cannot help with those calls.** It would have to come before the stop, which does the harm. But nothing then shows whether a call has moved any bytes, so every daemon that idles in such a `recvmsg` would be pinned, and a call could still begin between the look and the stop.
+
+**The killed mover was tried with `SIGSTOP`.** Linux lets a tracer set a thread's registers only once its call has ended, so there are always two steps. Only a hold that outlasts the tracer can bridge them: job control, or the freezer of cgroup v2.
+
+| Trial | Result |
+|---|---|
+| `SIGSTOP`, a tracer that ends at once, and another that looks and sends `SIGCONT`, three times | All 14 kinds of transfer stayed whole. |
+| A throttle that holds so, for half of every 10 ms, for one second | The parent got 201 `SIGCHLD`s, and a thread that slept in a timed `recv` got 99 `EINTR`s. |
+
+So it would make every throttled move disturb its task, to close a gap of microseconds, and a killed mover would leave that task stopped. It was not kept.
+For a standby's freeze alone it is left to try, as is v2's freezer before the stop. Neither would close the gap in the throttle, or as the rounds begin.
 
 These differ from a call that was never stopped:
 
