@@ -23,11 +23,12 @@ A task that has gone on is therefore an ordinary one, and 0.7 can move it.
 | Does a signal in the freeze still end the wait? | Yes. The result is `ERESTARTNOHAND`. Under CRIU it stays `EINTR` until the resume, as for endless waits. |
 | A standby stands frozen until its commit, with no tracer. | If that has lasted 50 ms, or the mover has been replaced, the waiting threads are stopped once more as they thaw. A shorter hold makes the wait late by that much. |
 | What if the mover is killed in a stop that has frozen no cgroup? | The wait is late by the length of that stop. |
+| What if the thread then waits for a processor? | Its timeout runs only from the call, so it is late by that time, at each stop. |
 | And a target of 0.7? | It would not shorten the timeout, so notes are made only from cluster version 0.8. |
 
 **Cost.** Each mover at a source loads one more BPF program, with a map of about 1 MiB, and attaches it beside its checks. The first fix measured 40 to 145 ms for that, and 36 ns for each timer that the host cancels. A stop sets the registers of each such thread twice. No drain has been measured.
 
-**A wrong guess.** A test's `epoll_pwait` failed at every run, and the move was blamed. Its empty mask let the signal with which the test asks its question wake that thread.
+**Two wrong guesses.** A first test took the deadline to stay exact through all stops, and failed once in eight on crowded cores; it had left out the waits for a processor. Another test's `epoll_pwait` failed at every run, and the move was blamed. Its empty mask let the signal with which the test asks its question wake that thread.
 
 **Tests.** `TestAStopEndsNoTimedWait`, `TestOnlyAWrapperReturnsWithoutR10`, `TestATimedWaitGoesOnToItsDeadline`, `TestASignalInTheFreezeEndsATimedWait` and `TestEachEngineKeepsTheDeadlinesOfWaits`, and the scripts `move-ends-a-timed-wait` and `select-ends-late`. The three scripts that broke the first fix hold.
 

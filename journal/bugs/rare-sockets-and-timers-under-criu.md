@@ -1,6 +1,6 @@
 # A rare task whose move aborts
 
-**Found by** two independent tests of the fixes of sockets and timers. It is open, no fix has been tried, and it has the script of its name.
+**Found by** two independent tests of the fixes of sockets and timers. It has the script of its name.
 
 | Bug | Cause | Left to try |
 |---|---|---|

@@ -63,21 +63,23 @@ func TestEachEngineKeepsTheDeadlinesOfWaits(t *testing.T) {
 	t.Parallel()
 	for _, engine := range []client.Engine{client.Standby, client.CRIU} {
 		t.Run(string(engine), func(t *testing.T) {
-			v := newHolder(t, engine, []string{"timed_waits"})
-			v.b.killAt("mover: restored")
-			v.aborted(v.moveFirmly(v.id, v.b))
-			v.expectKept("after an aborted move")
-
+			v := newHolder(t, engine, []string{"timed_waits", "counted_freeze"})
 			reached, release := v.b.holdAt("mover: restored")
 			result := v.beginMove(v.id, v.b)
 			reached()
-			time.Sleep(300 * time.Millisecond) // The finished copy waits that long for its commit.
-			v.check(os.WriteFile(filepath.Join(v.dir, "shared", "frozen"), nil, 0o644))
+			time.Sleep(time.Second) // The finished copy waits that long for its commit.
+			v.check(os.WriteFile(filepath.Join(v.dir, "shared", "held"), nil, 0o644))
 			release()
 			v.check(result())
 			v.equal("the engine", string(v.lastChanges(v.id, 1)[0].Engine), string(engine))
 			v.at = v.b
 			v.expectKept("after a slow move")
+
+			_, _ = v.a.try("ip", "netns", "delete", "web")
+			v.a.awaitEmpty()
+			v.a.killAt("mover: restored")
+			v.aborted(v.moveFirmly(v.id, v.a))
+			v.expectKept("after an aborted move")
 		})
 	}
 }

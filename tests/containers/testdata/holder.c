@@ -138,24 +138,22 @@ static int between_readers(int first) {
 	return write(writer, sent, sizeof sent) == sizeof sent && !close(reader) && kept;
 }
 
-// Each wait goes on for no less than is left of it. If /shared/frozen was written in a freeze, each counts all the time until then.
+// Each wait of an hour goes on, for no less than is left of it.
 static int timed_waits(int first) {
-	static long before, after;
-	if (first) return before = monotonic_now(), begin_waits(HOUR), after = monotonic_now(), 1;
-	const long hour = HOUR * 1000000L, rounding = 2000000;
-	long frozen = after;
-	struct stat file;
-	struct timespec day;
-	if (!stat("/shared/frozen", &file)) {
-		frozen = monotonic_now(), clock_gettime(CLOCK_REALTIME, &day);
-		frozen -= (day.tv_sec - file.st_mtim.tv_sec) * 1000000000 + day.tv_nsec - file.st_mtim.tv_nsec;
-	}
+	static long began;
+	if (first) began = monotonic_now(), begin_waits(HOUR);
 	for (struct wait *w = waits; w->name; w++) {
 		await_sleep(w);
 		long left = timeout_now(w);
-		if (w->has_ended || monotonic_now() + left < before + hour) return 0;
-		if (frozen > after && frozen + left > after + hour + rounding) return 0;
+		if (w->has_ended || monotonic_now() + left < began + HOUR * 1000000L) return 0;
 	}
+	return 1;
+}
+
+// It follows timed_waits. Once the test has made /shared/held, a freeze has lasted a second, which each wait must have counted.
+static int counted_freeze(int first) {
+	for (struct wait *w = waits; w->name && !access("/shared/held", F_OK); w++)
+		if (timeout_now(w) > (HOUR - 999) * 1000000L) return 0;
 	return 1;
 }
 
@@ -175,6 +173,7 @@ static int look(const char *name, int first) {
 	if (!strcmp(name, #kind)) return kind(first)
 	KIND(robust_mutex);
 	KIND(timed_waits);
+	KIND(counted_freeze);
 	KIND(first_threads_timer);
 	KIND(asynchronous_reads);
 	KIND(numa_policy);
