@@ -28,7 +28,7 @@ A task that has gone on is therefore an ordinary one, and 0.7 can move it.
 
 **Cost.** Each mover at a source loads one more BPF program, with a map of about 1 MiB, and attaches it beside its checks. The first fix measured 40 to 145 ms for that, and 36 ns for each timer that the host cancels. A stop sets the registers of each such thread twice. No drain has been measured.
 
-**Two wrong guesses.** A first test took the deadline to stay exact through all stops, and failed once in eight on crowded cores; it had left out the waits for a processor. Another test's `epoll_pwait` failed at every run, and the move was blamed. Its empty mask let the signal with which the test asks its question wake that thread.
+**Two wrong guesses.** A first test took the deadline to stay exact through all stops, and failed once in eight on crowded cores, probably since it left out the waits for a processor. Another test's `epoll_pwait` failed at every run, and the move was blamed. Its empty mask let the signal with which the test asks its question wake that thread.
 
 **Tests.** `TestAStopEndsNoTimedWait`, `TestOnlyAWrapperReturnsWithoutR10`, `TestATimedWaitGoesOnToItsDeadline`, `TestASignalInTheFreezeEndsATimedWait` and `TestEachEngineKeepsTheDeadlinesOfWaits`, and the scripts `move-ends-a-timed-wait` and `select-ends-late`. The three scripts that broke the first fix hold.
 

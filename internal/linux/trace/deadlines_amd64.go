@@ -50,12 +50,6 @@ func (c Call) MayKeepDeadline() bool {
 	return isTimed
 }
 
-// KeepsDeadline reports whether its thread was marked.
-func (c Context) KeepsDeadline() bool {
-	_, isMarked := markedCall(&c.Regs)
-	return isMarked
-}
-
 // seal ties a mark to its call, which returns to the address next. Hosts read each other's marks, so it may never change.
 func seal(regs *unix.PtraceRegs, number, next uint64) uint64 {
 	const magic = 0x7065_7263_6877_6169

@@ -59,8 +59,12 @@ func (c Call) IsEndless() bool {
 	return c.Number == unix.SYS_SEMOP
 }
 
-// WaitsEndlessly reports whether its thread was stopped in such a call.
-func (c Context) WaitsEndlessly() bool { return callIn(&c.Regs).IsEndless() }
+// WaitsEndlessly reports whether its thread was stopped in such a call, or in one that has been marked with its deadline.
+// Either must be made again.
+func (c Context) WaitsEndlessly() bool {
+	_, isMarked := markedCall(&c.Regs)
+	return isMarked || callIn(&c.Regs).IsEndless()
+}
 
 // carryOnCall keeps the call of a thread that was running from ending because it was stopped. began is from before that stop.
 func (t Thread) carryOnCall(began time.Time) error {

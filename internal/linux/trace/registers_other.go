@@ -47,9 +47,6 @@ func AddFinisher(int) error { return ErrUnfit }
 // WaitsEndlessly knows of no such call.
 func (Context) WaitsEndlessly() bool { return false }
 
-// KeepsDeadline is never so.
-func (Context) KeepsDeadline() bool { return false }
-
 // WatchWaits has nothing to watch for.
 func WatchWaits() (end func(), _ error) { return func() {}, nil }
 

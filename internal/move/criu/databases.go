@@ -149,6 +149,7 @@ func (t *Tree) findDatabases() {
 func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 	const fewest, patience, longest = 50, 500 * time.Millisecond, 5 * time.Second
 	for tries, began := 1, time.Now(); ; tries++ {
+		tree.ranAt = new(time.Now())
 		told, err := b.stopBetweenEvents(tree)
 		if err != nil {
 			return told, err
@@ -160,7 +161,7 @@ func (b *brake) stopWhenMovable(tree Tree) ([]zombie, error) {
 			stamp.At("source: databases surveyed")
 		}
 		if err == nil {
-			err = leaveClockCode(tree, b.stoppedAt)
+			err = leaveClockCode(tree, *tree.ranAt)
 		}
 		if _, unknown := errors.AsType[mover.Obstacle](err); !unknown && !errors.Is(err, sqlite.ErrBusy) {
 			return told, err

@@ -27,16 +27,19 @@ type sleep struct {
 	stoppedAt time.Time
 }
 
-// repeatWaits is for a tree that is to go on from its stop without a dump.
-func repeatWaits(tree Tree, stoppedAt time.Time) error {
+// repeatEndlessWaits is for a tree that is to go on from its stop without a dump. It also has timed waits keep their deadlines.
+func repeatEndlessWaits(tree Tree) error {
 	restarts := map[int]string{}
 	ids, err := tree.ids(true)
 	for _, tid := range ids {
 		restarts[tid] = ""
 	}
 	all, unread := readSleeps(tree, restarts)
-	for i := range all {
-		all[i].stoppedAt = stoppedAt
+	if tree.ranAt != nil {
+		for i := range all {
+			all[i].stoppedAt = *tree.ranAt
+		}
+		defer func() { *tree.ranAt = time.Now() }()
 	}
 	resumeSleeps(slices.DeleteFunc(all, func(s sleep) bool { return s.End != 0 }))
 	return cmp.Or(err, unread)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"time"
 
 	"perch.example/perch/internal/linux/trace"
 	"perch.example/perch/internal/runtime/wrapper"
@@ -52,6 +53,8 @@ type Tree struct {
 	record *wrapper.Record
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.
 	socketPath func(socketFile) string
+	// ranAt is the latest time at which it is known to have been let run. It is set only while a freeze tries to stop it.
+	ranAt *time.Time
 }
 
 // viewer returns the process whose root the tree's paths are in. A program's are the mover's, even if it has changed its root.
