@@ -162,9 +162,10 @@ func (k *waitKeeper) mayMark(regs *unix.PtraceRegs, form timeoutForm) bool {
 }
 
 func (k *waitKeeper) readTimeout(form timeoutForm) (time.Duration, error) {
-	var timeout [2]time.Duration
+	var timeout struct{ seconds, units int64 }
 	err := k.memory.read(form.at, bytesOf(&timeout))
-	return min(timeout[0], forever/time.Second)*time.Second + timeout[1]*form.unit, err
+	seconds := min(timeout.seconds, int64(forever/time.Second))
+	return time.Duration(seconds)*time.Second + time.Duration(timeout.units)*form.unit, err
 }
 
 // shorten gives a marked thread the time that is left, in regs or in its memory. It rounds up, and never lengthens a timeout.
