@@ -90,30 +90,6 @@ func TestARepeatedSYNACKReachesNoSocketWhoseRequestIsKept(t *testing.T) {
 	}
 }
 
-// The server has answered one copy of the SYN with a cookie, and has dropped the request because its queue was full.
-func TestTheAnswerToASecondSYNReachesNoSocketThatHasSentData(t *testing.T) {
-	for name, c := range map[string]struct {
-		request string
-		seq     uint32
-		times   int
-	}{
-		"another answer":            {"request", 500, 0},
-		"the answer that was taken": {"request", 0, 1},
-		"another, before any data":  {"", 500, 1},
-	} {
-		r, _ := withGateways(t)
-		r.sayOutside(tcpSegment(7, flagSYN, 999, 0, ""))
-		r.run(20 * time.Millisecond)
-		r.sayOutside(tcpSegment(7, flagACK, 1000, 1, c.request))
-		r.run(time.Second)
-		r.answerFromOutside(mover, tcpSegment(7, flagSYN|flagACK, c.seq, 1000, "accepted"))
-		r.run(100 * time.Millisecond)
-		if n := r.heard(peer, "accepted"); n != c.times {
-			t.Errorf("%s came %d times", name, n)
-		}
-	}
-}
-
 func TestWhatADeadGatewayWasSentIsForgottenOnceItIsAcknowledged(t *testing.T) {
 	r, heard := withGateways(t)
 	dead, _ := heard("first")

@@ -144,9 +144,10 @@ func (l *Lane) handOver(now time.Time, p *peer, epoch uint32, number tick, paylo
 	t := p.slot
 	t.countIn(p, payload)
 	t.watchIn(p)
-	if !t.noteAnswer(p.id, payload) || !t.unanswered.noteAnswer(payload) {
+	if !t.noteAnswer(p.id, payload) {
 		return
 	}
+	t.unanswered.noteAnswer(payload)
 	p.noteData(payload)
 	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {
 		t.inbox.Deliver(now, p.id, epoch, p.markedIfLate(number, payload))

@@ -80,31 +80,18 @@ func (t *slot) guardOpening(now time.Time, to addr.ID, payload []byte) {
 	}
 }
 
-// noteAnswer takes each payload that comes for the task, and reports whether the task may be given it.
-func (all *unansweredConnections) noteAnswer(payload []byte) (deliver bool) {
+// noteAnswer takes each payload that the task is given.
+func (all *unansweredConnections) noteAnswer(payload []byte) {
 	if len(all.byKey) == 0 || wire.WayOf(payload) != wire.Inward {
-		return true
+		return
 	}
 	h, isTCP := wire.TCPHeaderOf(payload)
-	if !isTCP {
-		return true
+	if !isTCP || h.Has(segment.SYN) {
+		return
 	}
 	key := keyOf(0, true, payload, h.To, h.From)
 	c := all.byKey[key]
-	switch {
-	case c == nil:
-	case h.Has(segment.SYN):
-		return !c.isRivalAnswer(h)
-	case h.Has(segment.RST) || h.End != h.Seq || segment.Before(c.start, h.Ack):
+	if c != nil && (h.Has(segment.RST) || h.End != h.Seq || segment.Before(c.start, h.Ack)) {
 		delete(all.byKey, key)
 	}
-	return true
-}
-
-// isRivalAnswer reports whether a SYN-ACK is another than the one that the socket has taken, and sent data on. A server that gets
-// two copies of a SYN may answer one with a cookie, and repeat its answer to the other for a minute. The socket would acknowledge
-// each repeat with a number after its data, which the server takes for a bad cookie and resets.
-func (c *unansweredConnection) isRivalAnswer(answer wire.TCPHeader) bool {
-	first, isSent := wire.TCPHeaderOf(c.first)
-	return isSent && answer.Has(segment.ACK) && answer.Ack == c.start && answer.Seq+1 != first.Ack
 }
