@@ -43,6 +43,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A container of `ctr run --rm --rootfs` was stopped for a cold move](bugs/ctr-rm-with-a-rootfs-moves-cold.md)
 - [A deadline assumed 50 MiB/s for files](bugs/deadline-assumed-a-fast-link.md)
 - [A deadline kept a crawling target for its cold move](bugs/deadline-keeps-a-crawling-target-for-its-cold-move.md)
+- [A program of 150 small processes was refused for its forecast](bugs/default-stall-refuses-a-family.md)
 - [A DEL before the agent had started left its task](bugs/del-before-the-agent-leaves-the-task.md)
 - [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
 - [A device was known by its name, and a namespace by its path](bugs/device-and-namespace-known-by-name.md)
@@ -52,6 +53,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [An exec has the machine's clocks where a script hides runc's root](bugs/exec-under-a-hidden-root-has-another-clock.md)
 - [A `resume` that failed after a failed checkpoint was only logged](bugs/failed-resume-was-only-logged.md)
 - [An IPv4 and an IPv6 socket became one flow](bugs/flow-without-a-family.md)
+- [A freeze outlasted its forecast](bugs/freeze-outlasts-its-forecast.md)
 - [A fresh agent killed a live task that held a deleted task's address](bugs/fresh-agent-kills-a-task-with-a-second-address.md)
 - [A fresh agent swallowed another agent's discard](bugs/fresh-sibling-swallows-a-discard.md)
 - [An agent that had been given up took a new container](bugs/given-up-agent-takes-a-new-container.md)
@@ -98,7 +100,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [Revocations and joins went by an address, a flag or a file](bugs/revocation-hit-the-wrong-machine.md)
 - [The store did not know which certificate a host had](bugs/revocation-misses-a-certificate-from-before-the-finish.md)
 - [A revocation missed a gateway beside a stopped agent](bugs/revocation-misses-a-gateway-beside-a-stopped-agent.md)
-- [A revocation misses a silent gateway (open)](bugs/revocation-misses-a-silent-gateway.md)
+- [A revocation missed a gateway that was silent or off (open if the named host is retired)](bugs/revocation-misses-a-silent-gateway.md)
 - [A revocation missed an agent without root](bugs/revocation-misses-an-agent-without-root.md)
 - [A revocation missed the machine, and old certificates lived on](bugs/revocation-went-by-records.md)
 - [Another container's command blocked the cold move of one without an image](bugs/rootfs-client-that-names-a-container-blocks-its-cold-move.md)
@@ -114,6 +116,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [`perch stream` exited 0 with its input unsent](bugs/stream-command-says-done.md)
 - [A suspended `ctr events` kept a container stopped](bugs/suspended-client-blocks-a-restart.md)
 - [A containerd task whose first container had stopped moved wrongly, or not at all](bugs/task-outlives-its-first-containerd-container.md)
+- [A task stayed cold after its deadline was put off](bugs/task-stays-cold-after-its-deadline-is-put-off.md)
 - [A throttle queued the requests of a server that sleeps within them](bugs/throttle-queues-a-server-that-sleeps-within-a-request.md)
 - [A task that could not move was frozen again and again](bugs/unmovable-task-is-frozen-for-ever.md)
 - [A move parted a file from its name, or its descriptors from each other](bugs/unnamed-files-were-split.md)
@@ -126,9 +129,11 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 
 The rule was right, but one caller, one kind of task or one order of events did not go through it.
 
+- [An aborted cold move undid a `ctr task delete`](bugs/aborted-cold-move-undoes-a-task-delete.md)
 - [ADD took the address of a task that is no namespace](bugs/add-takes-a-go-tasks-address.md)
 - [--allow-cold lifted the default stall of a task that forbids cold moves](bugs/allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it.md)
 - [After an upgrade or a restore, another machine could take a live host's name](bugs/another-machine-takes-a-live-name.md)
+- [A UDP answer came from another Service of the same pod](bugs/answer-comes-from-another-service-of-the-same-pod.md)
 - [`O_ASYNC` on a child's Unix socket froze its container for 31 s](bugs/async-unix-socket-freezes-a-container-for-30-s.md)
 - [A container with the least weight never stopped on a busy host](bugs/best-effort-container-on-a-busy-host-never-stops.md)
 - [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
@@ -162,6 +167,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A dry run counts one disk as two](bugs/dry-run-counts-one-disk-as-two.md)
 - [A dry run gave one path to two tasks](bugs/dry-run-gives-one-path-to-two-tasks.md)
 - [A dry run missed the deadline, and kept checkpoints](bugs/dry-run-misses-deadlines-and-checkpoints.md)
+- [A dry run passed tasks that only the freeze refused](bugs/dry-run-misses-what-only-the-freeze-checks.md)
 - [A dry run overfilled a second disk](bugs/dry-run-overfills-a-second-disk.md)
 - [A dry run used up its request id](bugs/dry-run-uses-up-its-request-id.md)
 - [`--end-peerings` did nothing on an open store](bugs/end-peerings-does-nothing-on-an-open-store.md)
@@ -190,7 +196,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [TCP hung for two minutes when its way narrowed](bugs/narrowed-way-hangs-tcp.md)
 - [A network gave a container another tenant's address](bugs/network-gives-out-another-tenants-address.md)
 - [An agent with namespaces ignored a changed rack](bugs/new-rack-is-ignored.md)
-- [An old `admin.pem` gets the new keys (open)](bugs/old-admin-certificate-gets-the-new-keys.md)
+- [An old `admin.pem` got the new keys](bugs/old-admin-certificate-gets-the-new-keys.md)
 - [A store that was over ten minutes old could not be restored](bugs/old-store-cannot-be-restored.md)
 - [One AES-GCM key sealed a whole fleet's datagrams](bugs/one-key-seals-the-fleet.md)
 - [A drain called a prefix's only gateway safe](bugs/only-gateway-is-called-safe.md)
@@ -198,6 +204,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [On a packaged host, `perch run`, `exec` and `copies` did not find the agent](bugs/packaged-hosts-commands-miss-their-agent.md)
 - [A paused and full stream drops acknowledged messages (open)](bugs/paused-full-stream-drops-acknowledged-messages.md)
 - [A paused task waits for a deleted peer (open)](bugs/paused-task-waits-for-a-deleted-peer.md)
+- [A pin stopped a sound majority (open while its routers are silent)](bugs/pin-stops-a-sound-majority.md)
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)
 - [Between two hops, a pod did not hear from its owner](bugs/pod-between-hops-belongs-to-nobody.md)
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
@@ -215,6 +222,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A removed router let moves commit with every listed router dead](bugs/removed-router-lets-moves-commit.md)
 - [`keys check` passed a node that had not loaded a renewal](bugs/renewal-not-loaded.md)
 - [A step that replaced its namespace and then failed got no `discard`](bugs/replaced-namespace-gets-no-discard.md)
+- [A replaced node at a new address never got ready](bugs/replaced-node-with-a-new-address-never-gets-ready.md)
 - [A replica that restarted at another address stopped all repairs](bugs/replica-at-another-address.md)
 - [Replicas that disagreed went on serving](bugs/replicas-that-disagree-serve-on.md)
 - [A restart between two hops gave a pod another name for good](bugs/restart-between-hops-gives-a-pod-another-name-for-good.md)
@@ -275,15 +283,19 @@ The copy lacked something that the source had, or had it in another form.
 - [A CRIU move left a renamed Unix socket dead](bugs/criu-left-a-renamed-socket-dead.md)
 - [A CRIU move left a container's input and some of its processes behind](bugs/criu-left-input-and-processes-behind.md)
 - [A CRIU move removed the task's firewall and network settings](bugs/criu-left-the-firewall-behind.md)
+- [After a move by CRIU, writes to a closed loopback peer succeeded](bugs/criu-lets-writes-to-a-closed-loopback-peer-succeed.md)
 - [A CRIU move cut bytes out after urgent data, and turned a reset into a clean end](bugs/criu-lost-what-a-socket-had-pending.md)
 - [A CRIU move broke passed connections, and dropped messages behind an empty one](bugs/criu-lost-what-unix-sockets-held.md)
 - [A CRIU move dropped output that the program had written](bugs/criu-move-dropped-output.md)
+- [CRIU parted a family's written mapping from its descriptor](bugs/criu-parts-a-mapping-from-its-descriptor.md)
 - [A CRIU move reset sockets' options in silence](bugs/criu-reset-socket-options.md)
 - [A CRIU move gave a container other volumes, limits and interface](bugs/criu-restored-a-container-with-other-settings.md)
 - [A CRIU move shrank the SYN backlog](bugs/criu-shrank-the-syn-backlog.md)
 - [A current Node never moved live](bugs/current-node-never-moves-live.md)
 - [A drain restarted a program that its target could not start](bugs/drain-restarts-a-program-that-its-target-cannot-start.md)
-- [After a live move, `tail -F` repeats its log, and `find` gives up](bugs/files-get-new-inode-numbers.md)
+- [After a live move, `tail -F` repeated its log, and `find` gave up](bugs/files-get-new-inode-numbers.md)
+- [A killed mover lost a netlink socket's news of its link](bugs/link-news-is-dropped.md)
+- [`SO_LOCK_FILTER` kept a shared UDP port from moving](bugs/locked-filter-keeps-a-shared-udp-port-from-moving.md)
 - [A move brought back `/etc/mtab`](bugs/move-brings-back-a-file-that-podman-made.md)
 - [A move changed a program's host name](bugs/move-changes-a-programs-host-name.md)
 - [`SO_PEERCRED` named root after a move](bugs/move-changes-a-unix-peer.md)
@@ -322,6 +334,7 @@ The copy lacked something that the source had, or had it in another form.
 - [A move silenced a signalfd in an inherited epoll set](bugs/move-silences-a-signalfd-in-an-inherited-epoll-set.md)
 - [A move split a descriptor that two containers shared](bugs/move-splits-descriptors-that-two-containers-share.md)
 - [A move tears a line of a file in `/proc`](bugs/move-tears-a-line-of-a-proc-file.md)
+- [After a move by CRIU, a write to a slow reader timed out](bugs/move-times-out-a-write-to-a-slow-reader.md)
 - [A move to a larger host overruns a table of processors](bugs/move-to-a-larger-host-overruns-a-table-of-processors.md)
 - [A move used up a proxy's outgoing ports](bugs/move-uses-up-a-proxys-outgoing-ports.md)
 - [A moved JVM could not end its children](bugs/moved-jvm-cannot-kill-its-child.md)
@@ -363,6 +376,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A copy hid a failed readiness probe on the liveness probe's port](bugs/copy-hides-a-failed-readiness-probe-on-the-liveness-port.md)
 - [A copy hid the failure of a probe that may not fail even once](bugs/copy-hides-a-probe-that-may-fail-only-once.md)
 - [A move kept a container charged for memory that was not its own](bugs/copy-keeps-what-a-task-has-freed.md)
+- [A moved program's copy of `/etc/hosts` misled it](bugs/copy-of-hosts-misleads-a-moved-program.md)
 - [A CRIU move cuts a sleep short](bugs/criu-cuts-a-sleep-short.md)
 - [A program with a busy loopback connection could not be moved by CRIU](bugs/criu-reset-loopback-connections.md)
 - [A CRIU move killed a program that watches its parent](bugs/criu-sent-a-death-signal.md)
@@ -394,6 +408,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A moved reader took the next connection's data](bugs/moved-reader-takes-the-next-connections-data.md)
 - [A mover kept and refilled shared memory that its task had freed](bugs/mover-keeps-and-refills-shared-memory.md)
 - [A move or a dry run killed a program that was near its limits](bugs/mover-under-its-tasks-limits.md)
+- [A neighbour's writes to a share froze an arriving task](bugs/neighbours-writes-to-a-share-freeze-an-arrival.md)
 - [A pod's move widened the modes of its claim's files](bugs/pod-move-opens-a-claims-private-files.md)
 - [A pod that fails in its copy and then recovers stays unready](bugs/pod-that-fails-in-its-copy-and-recovers-stays-unready.md)
 - [A pod that recovers as it arrives stays out of its Service](bugs/pod-that-recovers-after-its-move-stays-unready.md)
@@ -408,6 +423,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move or an agent's restart reset new connections to a busy server](bugs/strays-answer-resets-a-cookies-connection.md)
 - [A move's throttle failed a pod's liveness probe](bugs/throttle-fails-a-pods-liveness-probe.md)
 - [A throttle's backlog failed a pod's liveness probe](bugs/throttles-backlog-fails-a-pods-liveness-probe.md)
+- [An upgrade pinned programs where `perch` was not in `/usr`](bugs/upgrade-pins-programs-where-perch-is-not-in-usr.md)
 - [A task that watches its files for opens moves only cold](bugs/watcher-of-opens-moves-only-cold.md)
 
 ## The platform behaved otherwise than assumed
@@ -429,6 +445,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A container with a network sysctl could not move](bugs/criu-could-not-move-a-container-with-a-sysctl.md)
 - [CRIU cannot dump a container that is paused at the wrong moment](bugs/criu-freezes-a-spawning-container.md)
 - [A container with a stopped process stayed frozen after a CRIU move](bugs/criu-froze-a-container-with-a-stopped-process.md)
+- [CRIU could not restore a timer of a container's first thread](bugs/criu-loses-the-first-threads-timer.md)
 - [A CRIU move is refused while the input is a named pipe that never had a writer](bugs/criu-refuses-a-fifo-with-no-writer.md)
 - [A file lock froze a CRIU move for 31 s, and left a restore stuck](bugs/criu-restore-waited-for-a-lock.md)
 - [A replica went on acknowledging after its files were removed](bugs/data-directory-removed.md)
@@ -439,6 +456,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [An eviction that moved its pod was answered as a failure](bugs/eviction-that-moves-a-pod-counts-as-failed.md)
 - [A command of `perch exec` gets Ctrl-C twice](bugs/exec-doubles-an-interrupt.md)
 - [TCP crawled behind an extension header, and a raised MTU lost packets](bugs/extension-headers-and-raised-mtu.md)
+- [A failed release hung on a frozen standby](bugs/failed-release-hangs-on-a-frozen-standby.md)
 - [A file that had lost its name, but not its count of links, held up a drain](bugs/file-that-lost-a-name-stops-a-drain.md)
 - [A twin's deletion in the foreground took a running pod's objects](bugs/foreground-deletion-of-a-twin.md)
 - [A fork of lazily freed memory kept a task from moving](bugs/fork-of-lazily-freed-memory-keeps-a-task-from-moving.md)
@@ -509,6 +527,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A quick second move dropped bytes from the middle of TCP connections](bugs/double-move-drops-tcp-bytes.md)
 - [A drain passed its limit when hung hosts woke](bugs/drain-exceeds-parallel.md)
 - [A task that ends during an aborted move's `resume` is lost, not deleted](bugs/exit-in-a-resume-leaves-a-lost-task.md)
+- [The finisher sent the rest of a write to the next connection](bugs/finisher-sends-to-the-next-connection.md)
 - [A stream's first messages could reach two copies](bugs/first-messages-reach-two-copies.md)
 - [A container that started just before the freeze was not seen](bugs/freeze-misses-a-new-container.md)
 - [A thread that was being created kept its long time slice](bugs/half-created-thread-is-missed.md)
@@ -574,6 +593,7 @@ Work was left unfinished, or a fact was kept only in the memory of a process tha
 - [A restart of perch-services leaves a UDP socket with a dead backend](bugs/restarted-services-forgets-a-udp-sockets-dead-backend.md)
 - [A restore that outlived its agent kept its copy](bugs/restore-that-outlives-its-agent-keeps-its-copy.md)
 - [A program that ended while the store was away left its task running](bugs/run-ends-without-the-store.md)
+- [A target copied a directory into itself after its source had died](bugs/shared-directory-copied-into-itself.md)
 - [A `SIGCONT` and a killed CRIU killed the task](bugs/sigcont-and-a-killed-dump.md)
 - [A restarted agent started Go tasks a second time](bugs/start-runs-before-it-is-saved.md)
 - [A step was killed with its agent, or outlived it, and some had no ending](bugs/step-outlives-its-agent.md)
@@ -608,7 +628,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [Logs of unrelated histories were ranked by the clock](bugs/histories-ranked-by-the-clock.md)
 - [Hosts ignored every order after a restore](bugs/host-deaf-after-a-restore.md)
 - [One backup, restored twice, issued the same addresses](bugs/identifier-issued-twice.md)
-- [A late host adds to the peerings that `reopen` kept (open)](bugs/late-host-adds-to-the-peerings-that-reopen-kept.md)
+- [A late host added to the peerings that `reopen` kept](bugs/late-host-adds-to-the-peerings-that-reopen-kept.md)
 - [A restored store stayed at version 0.5](bugs/late-host-left-the-version-behind.md)
 - [A late host revived an ended peering](bugs/late-host-revives-an-ended-peering.md)
 - [A listener that was closed during a census kept its task](bugs/listener-closed-in-a-restore-stays.md)
@@ -642,7 +662,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [A restore left a new host out of its rack's cordon](bugs/restore-leaves-a-new-host-out-of-its-racks-cordon.md)
 - [A restore lifted cordons](bugs/restore-lifts-cordons.md)
 - [A restore listed a gateway's and a machine's own tasks as lost](bugs/restore-lists-a-gateways-tasks-as-lost.md)
-- [A restore readmitted a revoked machine that had taken a token (open once it has registered again)](bugs/restore-readmits-a-revoked-machine-that-took-a-token.md)
+- [A restore readmitted a revoked machine that had taken a token](bugs/restore-readmits-a-revoked-machine-that-took-a-token.md)
 - [A restore revoked the earlier holder of an address](bugs/restore-revokes-the-earlier-holder-of-an-address.md)
 - [A restore shut out a rebuilt machine's gateway](bugs/restore-shuts-out-a-rebuilt-machines-gateway.md)
 - [A restore closed the rack of transient hosts](bugs/restore-shuts-out-new-dialers.md)
@@ -694,6 +714,7 @@ A node that was cut off, paused or behind acted on what it had heard, or others 
 - [The given-up source of a cold move started its copy](bugs/given-up-source-of-a-cold-move-starts-its-copy.md)
 - [One hung host kept other racks from being safe](bugs/hung-host-holds-up-other-drains.md)
 - [An idle host sent its first packets into another network](bugs/idle-host-picks-the-wider-gateway.md)
+- [A lagging follower's word started a copy that had been given up](bugs/lagging-follower-starts-a-given-up-copy.md)
 - [The store had a task's only copy discarded](bugs/last-copy-is-discarded.md)
 - [With one router dead and the other unheard by the store, no move began](bugs/last-unheard-router-stops-drains.md)
 - [A source that restarted could not get back the device that it had lent](bugs/lent-device-blocks-the-source.md)
@@ -740,6 +761,7 @@ An older process, format or rule was still in use during or after an upgrade.
 - [A host that missed the upgrade was never fenced](bugs/host-that-missed-the-upgrade-is-never-fenced.md)
 - [A move from a host of 0.5 drops a worker's lock](bugs/move-from-0-5-drops-a-workers-lock.md)
 - [A move from 0.5 deleted a task's address labels](bugs/move-from-0-5-empties-address-labels.md)
+- [A move in mid-upgrade lost a file of `podman cp`](bugs/move-in-mid-upgrade-loses-a-file-of-podman-cp.md)
 - [A move to a host of 0.5 dropped a lock](bugs/move-to-a-host-of-0-5-drops-a-lock.md)
 - [A store of the last release ignored a new client's guards](bugs/old-store-ignores-a-new-guard.md)
 - [A sweep by 0.7 left a mover's frozen cgroup for good](bugs/older-sweep-leaves-a-frozen-cgroup.md)
@@ -826,11 +848,12 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [After a partition, a TCP sender slept at a window that had opened](bugs/closed-window-sleeps.md)
 - [A cold move waited for a hung target past its deadline](bugs/cold-move-waits-for-a-hung-target-past-its-deadline.md)
 - [A deadline dropped a spread that fitted](bugs/deadline-dropped-a-spread.md)
-- [A deadline misses most of a long outage (open)](bugs/deadline-misses-a-long-outage.md)
+- [A deadline misses most of a long outage (open if the routers restart too)](bugs/deadline-misses-a-long-outage.md)
 - [A deadline restarted a task whose targets were slow but sound](bugs/deadline-restarts-a-task-whose-targets-are-slow-but-sound.md)
 - [A drain's deadline stood still while the store had no leader](bugs/deadline-stands-still-without-a-leader.md)
 - [A spread drain idled until its deadline forced cold moves](bugs/deadline-waited-for-a-spread.md)
 - [A drain gave every try to two hosts that could restore nothing](bugs/drain-tries-only-bad-targets.md)
+- [A gateway took the backlog of its stall for new packets](bugs/gateway-takes-a-stalls-backlog-for-new.md)
 - [After a slow handshake, a segment that dies with a gateway waited five times as long](bugs/gateways-death-after-a-slow-handshake.md)
 - [A gateway's short pause sent its traffic into another network](bugs/hiccup-sends-traffic-to-the-wrong-gateway.md)
 - [A jammed host kept a dead gateway](bugs/jammed-host-keeps-a-dead-gateway.md)
@@ -944,7 +967,7 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [Records of the network's that were looked at again](bugs/network-records-looked-at-again.md)
 - [Ordinary tasks got no standby](bugs/ordinary-tasks-get-no-standby.md)
 - [A pod's infra container, a refused sidecar and the stand-in got in a Podman task's way](bugs/podmans-own-containers-get-in-the-way.md)
-- [Four rare tasks that a move disturbs or aborts](bugs/rare-sockets-and-timers-under-criu.md)
+- [A rare task whose move aborts](bugs/rare-sockets-and-timers-under-criu.md)
 - [A renamed sticky directory lost its time, and a replaced one aborted a move](bugs/renamed-sticky-directory-loses-its-time.md)
 - [After a revocation, two kinds of machine stopped working](bugs/revocation-stopped-other-machines.md)
 - [A slow clock kept the store down, and three smaller lockouts](bugs/slow-clock-and-small-lockouts.md)
@@ -952,3 +975,10 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
+
+## Not labelled yet
+
+These entries have no line in the list of labels.
+
+- [A cut reset connections that SYN cookies were opening](bugs/cut-resets-connections-that-cookies-were-opening.md)
+- [A second copy of a SYN reset a connection that a cookie had opened](bugs/second-syn-resets-a-cookies-connection.md)

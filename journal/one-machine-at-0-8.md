@@ -112,3 +112,15 @@ Each build was ahead in some pairs, so no difference shows. **That machine is to
 
 Two runs gave no verdict. With seed 61070, 2ae5aa2c started 40,000 hosts in 121 s, finished setting up after 168 s, and drained 3,000 tasks in 31.5 s, at the scenario's pace of 30 s.
 It was stopped after more than five minutes in the step "stop the nodes, and read their journals". Whether that step is slow or hangs is not known.
+
+**It was slow, and did not hang.** Six more runs had a sandbox of 32 EPYC cores to themselves, three each of 961f29c7 and bca5e73f, whose hosts are the same. They were cut off at 400 s, and three ended before that, with every promise held.
+
+| Run | Set-up and traffic, s | Ending the nodes, s | The drain, s | p99 stall of all streams, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| 961f29c7 | about 200 | 188 | 30.7 | 32 | 355 |
+| 961f29c7 | about 240 | 65 | 30.3 | 22 | 160 |
+| bca5e73f | about 200 | 72 | 30.3 | 25 | 125 |
+
+The worst p99 of five groups was 115, 25 and 42 ms. The line of the sixth group, `outbound`, was not kept, nor were the seeds.
+
+The time goes to the kernel. After their `SIGKILL`, the 400 processes of hosts had freed their memory and were still runnable, with all cores in system time, for one to over three minutes. Which lock they spin on is not known. Reading the journals and removing the files took seconds.

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -41,13 +42,34 @@ func readHostNames() (*HostNames, error) {
 
 func entriesOf(name, hosts string) (entries []string) {
 	for line := range strings.Lines(hosts) {
-		entry, _, _ := strings.Cut(line, "#")
-		words := strings.Fields(entry)
-		if slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(word, name) }) {
+		if words := wordsOf(line); slices.ContainsFunc(words, isName(name)) {
 			entries = append(entries, strings.Join(words, " "))
 		}
 	}
 	return entries
+}
+
+func wordsOf(line string) []string {
+	entry, _, _ := strings.Cut(line, "#")
+	return strings.Fields(entry)
+}
+
+func isName(name string) func(word string) bool {
+	return func(word string) bool { return strings.EqualFold(word, name) }
+}
+
+// within returns a machine's /etc/hosts in which only the entries have the host's name. Its other names keep their addresses.
+func (n *HostNames) within(hosts string) []byte {
+	var merged bytes.Buffer
+	for line := range strings.Lines(hosts) {
+		if words := wordsOf(line); !slices.ContainsFunc(words, isName(n.Host)) {
+			merged.WriteString(line)
+		} else if words = slices.DeleteFunc(words, isName(n.Host)); len(words) > 1 {
+			merged.WriteString(strings.Join(words, " ") + "\n")
+		}
+	}
+	fmt.Fprintf(&merged, "\n%s\n", strings.Join(n.Entries, "\n"))
+	return merged.Bytes()
 }
 
 // take gives the names to the namespaces of an arriving program's supervisor.
@@ -65,7 +87,7 @@ func (n *HostNames) take(machineDir string) error {
 	if err != nil {
 		return err
 	}
-	if len(n.Entries) == 0 || len(entriesOf(n.Host, string(hosts))) > 0 { // The machine's own file will do, and stays up to date.
+	if len(n.Entries) == 0 || slices.Equal(entriesOf(n.Host, string(hosts)), n.Entries) { // The machine's own file will do, and stays up to date.
 		return nil
 	}
 	const periodMs = 1000 // An edit in place changes no mount.
@@ -76,7 +98,7 @@ func (n *HostNames) take(machineDir string) error {
 	return repeatForGood(periodMs, c.refresh)
 }
 
-// A hostsCover shows the machine's /etc/hosts with a program's entries added.
+// A hostsCover shows the machine's /etc/hosts with a program's entries for its host's name.
 type hostsCover struct {
 	names *HostNames
 	path  string
@@ -96,7 +118,7 @@ func (c *hostsCover) refresh() error {
 		return err
 	}
 	if os.SameFile(shown, ours) && c.beneath != nil {
-		return c.copy()
+		return c.follow()
 	}
 	file, err := os.Open(hostsFile)
 	if err != nil {
@@ -110,7 +132,33 @@ func (c *hostsCover) refresh() error {
 		return err
 	}
 	// By now the path may lead to a newer file than the one that was copied.
-	return cover(map[string]string{fmt.Sprint("/proc/self/fd/", file.Fd()): c.path})
+	return coverReadOnly(file, c.path)
+}
+
+// coverReadOnly makes a write fail, since the next copy would undo it.
+func coverReadOnly(covered *os.File, with string) error {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, with, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("open_tree", err)
+	}
+	defer func() { _ = unix.Close(tree) }()
+	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		return os.NewSyscallError("mount_setattr", err)
+	}
+	return os.NewSyscallError("move_mount", unix.MoveMount(tree, "", int(covered.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH))
+}
+
+// follow copies an edit in place. A program that watches /etc has heard of that edit too early, so it is told again.
+func (c *hostsCover) follow() error {
+	before := c.copied
+	if err := c.copy(); err != nil || c.copied == before {
+		return err
+	}
+	// Closing gives IN_CLOSE_WRITE, and changes nothing. A file that may not be written has no such edits.
+	if file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", c.beneath.Fd()), os.O_WRONLY|unix.O_NONBLOCK, 0); err == nil {
+		return file.Close()
+	}
+	return nil
 }
 
 // copy writes the cover again if the machine's file has changed. A reader never finds it emptied.
@@ -123,9 +171,7 @@ func (c *hostsCover) copy() error {
 	if err != nil {
 		return err
 	}
-	if len(entriesOf(c.names.Host, string(hosts))) == 0 {
-		hosts = fmt.Appendf(hosts, "\n%s\n", strings.Join(c.names.Entries, "\n"))
-	}
+	hosts = c.names.within(string(hosts))
 	file, err := os.OpenFile(c.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err

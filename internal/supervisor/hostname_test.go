@@ -11,3 +11,11 @@ func TestOnlyTheEntriesOfTheHostsNameAreTaken(t *testing.T) {
 		t.Errorf("they are %q", got)
 	}
 }
+
+func TestOnlyAProgramsEntriesHaveItsHostsName(t *testing.T) {
+	names := HostNames{Host: "web", Entries: []string{"127.0.1.1 web.example web"}}
+	got := names.within("10.0.0.1 WEB # the old machine\n10.0.0.2 db # not web\n10.0.0.1 web www\n10.0.0.3 last")
+	if want := "10.0.0.2 db # not web\n10.0.0.1 www\n10.0.0.3 last\n127.0.1.1 web.example web\n"; string(got) != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

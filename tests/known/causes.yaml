@@ -4,6 +4,7 @@ a-look-harms-the-task: side-effect
 a-timeout-of-resume-ends-a-sound-task: timer
 abort-copies-shared-huge-pages: side-effect
 aborted-cold-move-leaves-failed-health-checks: side-effect
+aborted-cold-move-undoes-a-task-delete: missed-case
 aborted-moves-json-lacks-its-freeze: interface
 aborted-restore-discards-the-next-trys-container: guess
 add-during-a-drain: race
@@ -17,6 +18,7 @@ agents-restart-hides-a-long-freeze: half-done
 agents-restart-leaves-a-link-watcher-unmovable: platform
 allow-cold-lifts-the-default-stall-of-a-task-that-forbids-it: missed-case
 another-machine-takes-a-live-name: missed-case
+answer-comes-from-another-service-of-the-same-pod: missed-case
 answering-host-is-called-silent: lost-history
 answers-that-proved-nothing: several
 arrival-takes-room-that-it-never-reserved: guess
@@ -114,6 +116,7 @@ copy-hides-a-failed-readiness-probe-on-the-liveness-port: side-effect
 copy-hides-a-probe-that-may-fail-only-once: side-effect
 copy-keeps-what-a-task-has-freed: side-effect
 copy-lacked-part-of-the-runtimes-state: not-carried
+copy-of-hosts-misleads-a-moved-program: side-effect
 crash-leaves-half-a-volume-that-another-names: half-done
 crashed-dialer-leaves-a-lost-task: missed-case
 crashed-target-leaves-a-ghost: half-done
@@ -137,9 +140,12 @@ criu-left-a-moved-or-linked-socket-dead: not-carried
 criu-left-a-renamed-socket-dead: not-carried
 criu-left-input-and-processes-behind: not-carried
 criu-left-the-firewall-behind: not-carried
+criu-lets-writes-to-a-closed-loopback-peer-succeed: not-carried
+criu-loses-the-first-threads-timer: platform
 criu-lost-what-a-socket-had-pending: not-carried
 criu-lost-what-unix-sockets-held: not-carried
 criu-move-dropped-output: not-carried
+criu-parts-a-mapping-from-its-descriptor: not-carried
 criu-refuses-a-fifo-with-no-writer: platform
 criu-reset-loopback-connections: side-effect
 criu-reset-socket-options: not-carried
@@ -173,6 +179,7 @@ deadline-tries-every-cut-host-before-its-sound-target: partial-view
 deadline-waited-for-a-spread: timer
 deadline-waits-too-long-for-a-hung-target: missed-case
 deadline-waits-twice-for-a-hung-target: missed-case
+default-stall-refuses-a-family: guess
 del-before-the-agent-leaves-the-task: guess
 del-during-a-move: race
 del-in-a-cancelled-checkpoint-deletes-the-task: race
@@ -211,6 +218,7 @@ dry-run-counts-one-disk-as-two: missed-case
 dry-run-gives-one-path-to-two-tasks: missed-case
 dry-run-misses-a-database-that-0-5-has-split: releases
 dry-run-misses-deadlines-and-checkpoints: missed-case
+dry-run-misses-what-only-the-freeze-checks: missed-case
 dry-run-overfills-a-second-disk: missed-case
 dry-run-passes-what-freezes-in-vain: several
 dry-run-uses-up-its-request-id: missed-case
@@ -235,6 +243,7 @@ exit-in-a-resume-leaves-a-lost-task: race
 extension-headers-and-raised-mtu: platform
 failed-conn-outgrows-its-limit: limit
 failed-del-cancels-a-fences-discard: half-done
+failed-release-hangs-on-a-frozen-standby: platform
 failed-resume-was-only-logged: guess
 fallback-spends-a-pods-tries: missed-case
 fence-keeps-a-missed-host-from-calling: lost-history
@@ -243,6 +252,7 @@ fields-reached-only-some-calls: missed-case
 file-that-lost-a-name-stops-a-drain: platform
 files-get-new-inode-numbers: not-carried
 finished-request-arrives-twice: missed-case
+finisher-sends-to-the-next-connection: race
 first-dial-hangs-after-a-restore: lost-history
 first-messages-reach-two-copies: race
 first-move-from-0-5-has-some-of-its-losses: releases
@@ -258,6 +268,7 @@ forked-server-on-a-like-device-cannot-move: side-effect
 founder-without-room: half-done
 freeze-fails-a-pods-liveness-probe: side-effect
 freeze-misses-a-new-container: race
+freeze-outlasts-its-forecast: guess
 freeze-takes-a-pod-out-of-its-service: side-effect
 freeze-without-perch-services-fails-a-liveness-probe: side-effect
 fresh-agent-after-a-blind-restore: lost-history
@@ -273,6 +284,7 @@ garbled-state: several
 gateway-bursts-and-floods: several
 gateway-lets-a-second-segment-overtake: missed-case
 gateway-link-bounce: platform
+gateway-takes-a-stalls-backlog-for-new: timer
 gateway-test-bound-a-tentative-address: test
 gateways-death-after-a-slow-handshake: timer
 ghosts-touch-live-files: side-effect
@@ -332,6 +344,7 @@ killed-waiter-loses-an-arriving-task: half-done
 label-given-between-hops-is-dropped: missed-case
 label-policy-keeps-an-old-record-in-its-budget: platform
 label-policy-strands-a-moved-pod: platform
+lagging-follower-starts-a-given-up-copy: partial-view
 large-census-restarts-with-each-leader: limit
 large-hosts-file-refuses-every-program: limit
 large-semaphore-stops-a-move: limit
@@ -356,6 +369,7 @@ ledger-test-needed-root: test
 lent-device-blocks-the-source: partial-view
 limited-drain-stalls-after-failover: half-done
 link-bounce-loses-the-address: platform
+link-news-is-dropped: not-carried
 link-watchers-stall-a-racks-drain: limit
 list-calls-an-unknown-task-lost: guess
 list-on-several-lines: interface
@@ -365,6 +379,7 @@ listener-closed-in-a-restore-stays: lost-history
 listener-leaves-its-task: several
 listener-loses-its-address: missed-case
 live-copy-yields-to-a-dead-host: lost-history
+locked-filter-keeps-a-shared-udp-port-from-moving: not-carried
 log-stops-a-node: platform
 lone-old-disk-serves-alone: lost-history
 long-freeze-test-was-starved: test
@@ -414,6 +429,7 @@ move-gives-a-faults-handler-the-wrong-cause: not-carried
 move-gives-open-files-more-rights: not-carried
 move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
+move-in-mid-upgrade-loses-a-file-of-podman-cp: releases
 move-keeps-a-divided-area-apart: not-carried
 move-kills-a-worker-with-a-spurious-sigio: side-effect
 move-leaves-a-route-watcher-unmovable: side-effect
@@ -448,6 +464,7 @@ move-swaps-overwritten-data-under-a-mapping: missed-case
 move-swells-a-tasks-memory: side-effect
 move-tears-a-line-of-a-proc-file: not-carried
 move-tells-a-parent-of-its-childs-stop: side-effect
+move-times-out-a-write-to-a-slow-reader: not-carried
 move-to-a-host-of-0-5-drops-a-lock: releases
 move-to-a-larger-host-overruns-a-table-of-processors: not-carried
 move-undoes-a-podman-rename: missed-case
@@ -479,6 +496,7 @@ names-stood-for-files: guess
 namesake-runs-no-program: lost-history
 narrowed-way-hangs-tcp: missed-case
 nearly-full-tmpfs-is-rewritten-in-the-freeze: limit
+neighbours-writes-to-a-share-freeze-an-arrival: side-effect
 network-gives-out-another-tenants-address: missed-case
 network-records-looked-at-again: several
 new-leader-opens-every-move: guess
@@ -547,6 +565,7 @@ paused-services-fail-probes: guess
 paused-task-waits-for-a-deleted-peer: missed-case
 perls-last-stat-stops-a-move: guess
 php-with-its-jit-never-moves: platform
+pin-stops-a-sound-majority: missed-case
 plan-enters-an-excluded-rack-later: race
 plan-enters-an-excluded-rack: missed-case
 plan-misreads-numbers: interface
@@ -617,6 +636,7 @@ repeated-del-kills-a-newer-container: guess
 repeated-drains-kill-the-store: limit
 repeated-revocation-in-mid-upgrade-kills-the-successor: releases
 replaced-namespace-gets-no-discard: missed-case
+replaced-node-with-a-new-address-never-gets-ready: missed-case
 replaced-store-confirms-writes: lost-history
 replay-vouches-for-an-old-name: partial-view
 replica-at-another-address: missed-case
@@ -725,6 +745,7 @@ services-udp-backend: not-carried
 setting-makes-a-drain-kill: interface
 settings-that-cannot-work: interface
 shared-certificate-outlives-a-change-over-of-two-hosts: guess
+shared-directory-copied-into-itself: half-done
 shared-freed-memory-aborts-every-move: missed-case
 shared-udp-port-goes-to-the-wrong-family: guess
 short-pause-repeats-datagrams: timer
@@ -794,6 +815,7 @@ syncs-that-nothing-checked: half-done
 tainted-nodes-never-get-a-controller: missed-case
 targets-take-uneven-shares: timer
 task-outlives-its-first-containerd-container: guess
+task-stays-cold-after-its-deadline-is-put-off: guess
 tcp-beyond-a-gateway-sleeps: timer
 tcp-leaves-from-another-address: missed-case
 tcp-sleeps-after-a-long-freeze: timer
@@ -838,6 +860,7 @@ unusual-tmpfs-announces-an-old-socket-as-new: not-carried
 unusual-tmpfs-loses-a-pipes-link-and-a-socket: not-carried
 unwatchable-mount-stops-every-program: platform
 upgrade-makes-an-agent-without-root-another-machine: releases
+upgrade-pins-programs-where-perch-is-not-in-usr: side-effect
 upgraded-clusters-share-an-id: releases
 upgraded-replica-still-counts-as-an-earlier-build: releases
 vacant-rack-is-called-uncordoned: interface

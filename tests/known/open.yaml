@@ -46,16 +46,11 @@ bugs:
       - aborted-cold-move-empties-a-tmpfs
       - cold-move-needs-a-tmpfs-twice-on-the-target
       - cold-move-overfills-a-tmpfs-with-its-images-files
-  - name: move-in-mid-upgrade-loses-a-file-of-podman-cp
-    kind: lost data
-    text: >-
-      While the cluster version is 0.7, a `podman cp` that meets a move's freeze or a cold move's stop can succeed and lose its file. So can one under a storage driver other than overlay, or if the agent restarts in the freeze. Copy files after the move.
-    scripts: [move-in-mid-upgrade-loses-a-file-of-podman-cp]
   - name: files-get-new-inode-numbers
     kind: lost data
     text: >-
-      A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files, directories, and an interpreter's objects. Such a program can take its own file for another: `tail -F` ships its log again, `find` stops, and one that keys its locks by those numbers can lose data. Move such tasks cold.
-    scripts: [move-cuts-a-walk-of-a-tree-short, move-makes-tail-repeat-a-log]
+      A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files and an interpreter's objects. Such a program can take its own file for another, so a log shipper can send its log again, and one that keys its locks by those numbers can lose data. Move such tasks cold.
+    scripts: [move-misleads-an-interpreter-about-its-log]
   - name: late-writer-is-still-missed
     kind: lost data
     text: >-
@@ -73,6 +68,12 @@ bugs:
     text: >-
       If most replicas' disks are rolled back and no node remembers a later commit, later commits vanish without warning. A disk from when the store had one replica and no host can also confirm writes alone. Restore a backup instead, and destroy such images.
     scripts: [disks-go-back-in-time, old-disk-without-hosts-serves-alone]
+  - name: move-can-still-lose-a-podman-cp
+    kind: lost data
+    text: >-
+      A `podman cp` that is given on a move's target can succeed, and lose its file if the move then aborts. So can one on the source that meets the freeze, under a storage driver other than overlay, or if the agent restarts meanwhile. Copy files after the move.
+    tests:
+      - {package: tests/containers, name: TestACopyOnTheTargetFailsOrIsKept}
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -91,8 +92,9 @@ bugs:
   - name: move-ends-a-timed-wait
     kind: wrong answer
     text: >-
-      A live move ends `epoll_wait`, `sigtimedwait` and the like with `EINTR` if they have a timeout, as any stop does. Repeat the call.
-    scripts: [move-ends-a-timed-wait]
+      A live move ends `sigtimedwait`, `epoll_pwait2`, `semtimedop`, `io_getevents` and a socket's calls with `EINTR` if they have a timeout, as any stop does. It does so to `epoll_wait` only if that is inlined, has yet to sleep, or is woken beside a first thread that waits for a disk. Repeat the call. A wait that goes on can end 50 ms late, or more on a crowded host.
+    tests:
+      - {package: internal/linux/trace, name: TestAStopEndsNoOtherTimedWait}
   - name: move-hides-the-freezes-file-events
     kind: wrong answer
     text: >-
@@ -114,7 +116,7 @@ bugs:
   - name: criu-parts-a-mapping-from-its-descriptor
     kind: wrong answer
     text: >-
-      CRIU moves a task of several processes that has written to a private mapping of an open file. An `flock` or an OFD lock that is first taken on that file afterwards ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
+      CRIU moves forked processes that share over 1 MiB, in all, of written pages in a private mapping of an open file. An `flock` or an OFD lock that is first taken on that file afterwards ends when its descriptor is closed, though the mapping should keep it. Keep the descriptor open.
     tests:
       - {package: tests/memory, name: TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove}
   - name: move-forgets-a-timers-last-overruns
@@ -178,25 +180,18 @@ bugs:
   - name: move-sends-udp-flows-to-other-workers
     kind: wrong answer
     text: >-
-      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if CRIU carries it and one of its sockets is connected, if its sockets are in several containers, or if the source's kernel hashes unlike Linux 7.3.
-    scripts: [move-sends-udp-flows-beside-a-connected-socket-to-other-workers]
+      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if its sockets are in several containers, or if the source's kernel chooses among them unlike Linux 7.3.
+    scripts: [move-sends-udp-flows-of-two-containers-to-other-workers]
   - name: move-to-a-larger-host-overruns-a-table-of-processors
     kind: wrong answer
     text: >-
       After a move to a host with more processors, a program that has a slot for each can be told that it runs on one beyond its table.
     scripts: [move-to-a-larger-host-overruns-a-table-of-processors]
-  - name: moved-task-reads-the-targets-stale-cache-of-nfs
-    kind: wrong answer
-    text: >-
-      A moved task can see the old size of a file on NFS that it has just written, if another process on the target holds that file open.
-    stock: [moved-task-reads-the-targets-stale-cache-of-nfs]
-    tests:
-      - {package: internal/move/part/files, name: TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere}
   - name: woken-gateway-repeats-a-request
     kind: wrong answer
     text: >-
-      If one of several gateways stalls and wakes, a server that has sent SYN cookies can still read a first request twice: if the task moved or its agent restarted since the connection opened, or if the gateway stalled while it was sending that segment. Give the server a backlog that fits its bursts.
-    scripts: [woken-gateway-repeats-a-request-after-a-restart]
+      If one of several gateways stalls and wakes, a server that has sent SYN cookies can still read a first request twice: if the SYN took another gateway and the task has since moved or its agent restarted, or if the gateway stalled while it was sending that segment. Give the server a backlog that fits its bursts.
+    scripts: [woken-gateway-that-missed-the-syn-repeats-a-request]
     tests:
       - {package: internal/agent, name: TestAGatewayThatHasStalledSendsNoAcknowledgedSegment}
   - name: criu-binds-the-ports-of-a-few-connections
@@ -207,19 +202,14 @@ bugs:
   - name: answer-comes-from-another-service-of-the-same-pod
     kind: wrong answer
     text: >-
-      If one UDP socket asks two Services that lead to the same pod and port, both answers seem to come from the later one. Annotate one with `perch.example/translate: "false"`.
-    scripts: [answer-comes-from-another-service-of-the-same-pod]
+      If one UDP socket asks two Services that lead to the same pod and port, both answers seem to come from the later one. That takes a cluster with tenants, a socket that is bound to the pod's address, or a Service's external address. Use a socket for each Service.
+    scripts: [answer-comes-from-another-service-among-tenants]
   - name: shared-directory-copied-into-itself
     kind: wrong answer
     text: >-
-      Two hosts share one kernel, and one's directory for a task lies inside the other's. If the source's mover dies as the copy begins, the target writes copies among the task's own files. Give such hosts separate directories.
+      Two hosts share one kernel and a task's directory. If that is replaced as the copy begins, and the source's mover dies just then, the target writes copies in it until the abort. Give such hosts separate directories.
     tests:
-      - {package: internal/move/part/files, name: TestATargetLeavesAnOverlappingDirectoryAloneThoughTheSourceHasDied}
-  - name: select-ends-late
-    kind: wrong answer
-    text: >-
-      The timeout of `select`, `pselect` or `ppoll` does not count a freeze, so the call ends late by that much.
-    scripts: [select-ends-late]
+      - {package: internal/move/part/files, name: TestATargetLeavesAReplacedDirectoryAloneThoughTheSourceHasDied}
   - name: move-changes-small-settings
     kind: wrong answer
     text: >-
@@ -228,8 +218,8 @@ bugs:
   - name: divided-area-stays-apart
     kind: wrong answer
     text: >-
-      An area that `mprotect` had divided at a live move may never become one again, so an `mremap` across it fails. That takes a private mapping of a file under a standby, or a very large closed part under CRIU.
-    scripts: [move-keeps-a-large-closed-part-apart, standby-keeps-a-files-private-pieces-apart]
+      An area that `mprotect` had divided at a live move may never become one again, so an `mremap` across it fails. That takes a very large closed part.
+    scripts: [move-keeps-a-large-closed-part-apart]
   - name: deep-handler-reads-a-wrong-clock
     kind: wrong answer
     text: >-
@@ -240,21 +230,17 @@ bugs:
     text: >-
       If a signal's handler has interrupted a blocking `connect`, and still runs at a live move, the call fails with `EISCONN`. The connection is made, so take that for success.
     scripts: [connect-under-a-handler-fails-after-a-move]
-  - name: link-news-is-dropped
-    kind: wrong answer
-    text: >-
-      If a mover is killed in CRIU's dump, the task loses a netlink socket's unread news of its link. It may then think that link down.
-    scripts: [killed-mover-drops-link-news]
   - name: probe-standby-makes-an-unready-pod-ready
     kind: wrong answer
     text: >-
-      While a node's `perch-services` is down or paused, a TCP or gRPC readiness probe that it had not seen fail passes if a move freezes the pod, or if the pod started meanwhile and the agent is away too.
-    scripts: [probe-standby-passes-an-unseen-pods-tcp-probe]
+      While a node's `perch-services` is down or paused, a TCP or gRPC readiness probe that it had not seen fail passes if a move freezes the pod. So does a gRPC probe of a listening server, if the pod started meanwhile and the agent is away too.
+    tests:
+      - {package: kubernetes/internal/services, name: TestTheStandbyPassesAnUnseenPodsProbesOnlyWhereItListens}
   - name: restore-displaces-a-socket
     kind: wrong answer
     text: >-
-      A move by CRIU takes a Unix path from a service that binds it on the target during the restore, if the task's socket is a datagram socket, or a listener that was renamed, has a relative path or has a client waiting. Give each its own path.
-    scripts: [restore-displaces-a-datagram-socket]
+      A move by CRIU takes a Unix path from a service that binds it on the target during the restore, if the task's socket was renamed, has a relative path, has a client waiting, or is a datagram socket with a client in the task or an unread message. Give each its own path.
+    scripts: [restore-displaces-a-datagram-socket-with-a-client]
   - name: raw-clock-goes-back
     kind: wrong answer
     text: >-
@@ -275,35 +261,30 @@ bugs:
   - name: change-just-after-the-turn-is-unseen
     kind: wrong answer
     text: >-
-      A standby misses a change that an operator makes directly to a container's cgroups, routes or network settings from 100 ms before its freeze. Repeat it on the target.
+      A standby misses an address label, proxy neighbour or IPsec policy that an operator adds to a container's network from 100 ms before its freeze. Both engines miss a change to its cgroups or network during the freeze. Repeat it on the target.
     tests:
-      - {package: internal/move/criu, name: TestAFreezeSeesLimitsThatChangedJustAfterItsTurn}
-  - name: aborted-cold-move-undoes-a-task-delete
-    kind: wrong answer
-    text: >-
-      `ctr task delete` can succeed during a cold move that then aborts, and starts the container again.
-    tests:
-      - {package: tests/containers, name: TestAnAbortedColdMoveStartsNoTaskThatItsOwnerHasDeleted}
+      - {package: internal/move/criu, name: TestAFreezeSeesAChangeThatLeavesNoSign}
   - name: pod-move-opens-a-claim-whose-root-is-private
     kind: wrong answer
     text: >-
       If a pod with an `fsGroup` narrows the mode of its shared claim's root, or changes its group, while its twin waits to start, the move widens the modes of the files there. So does the move of such a pod that started before 0.8. Keep private files in a subdirectory.
     scripts: [pod-move-opens-a-claim-whose-root-has-just-changed]
-  - name: move-times-out-a-write-to-a-slow-reader
+  - name: finisher-changes-a-call
     kind: wrong answer
     text: >-
-      After a move by CRIU, a write to a full Unix stream under `SO_SNDTIMEO` can time out though a slow reader is reading. Repeat the call.
-    scripts: [move-times-out-a-write-to-a-slow-reader]
-  - name: criu-lets-writes-to-a-closed-loopback-peer-succeed
+      A transfer that a live move met partly done can go on with the next file that gets its descriptor's number, if another thread closes that meanwhile. That holds for `recv` with `MSG_WAITALL`, a write to a pipe, the later buffers of a vector, and a send that could raise `SIGPIPE`, which also misses a Unix reader's `shutdown`. Any other send of a process with threads is not ended by a handler with `SA_RESTART`, nor by the `pthread_cancel` of musl or glibc 2.41. Shut a socket down, and wait for its thread before you close it.
+    tests:
+      - {package: internal/linux/trace, name: TestAFinishedTransferEndsAsItsCallWould}
+  - name: moved-program-misses-its-name-as-hosts-is-replaced
     kind: wrong answer
     text: >-
-      For some seconds after a move by CRIU, writes to a connection over loopback whose other end is closed succeed, where they should fail with `EPIPE`.
-    scripts: [criu-lets-writes-to-a-closed-loopback-peer-succeed]
+      For a moment after the target's `/etc/hosts` is replaced by a rename, a moved program can fail to look up its own host name. Try again, or give every host the same lines for each host's name.
+    scripts: [moved-program-misses-names-as-hosts-is-replaced]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if a router restarts in that reboot. A virtual machine that was paused for over a second can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/reference/operations.md#bad-disks).
-    scripts: [one-dead-and-one-rebooted]
+      If one replica of three dies within a second of another's reboot, or does not return from a power cut, the store waits for it. So it does if a router restarts in that reboot. A virtual machine that was paused for over a second, or whose peer's uptime jumps, can count as rebooted, and one with a clock past the certificates' end counts as absent. Mend it, start an empty one at its address, or [vouch](docs/reference/operations.md#bad-disks).
+    scripts: [one-dead-and-one-rebooted, one-dead-and-one-clock-that-jumps]
   - name: killed-dump-can-still-disturb-a-task
     kind: crash or hang
     text: >-
@@ -311,36 +292,17 @@ bugs:
     tests:
       - {package: internal/move/criu, name: TestASIGCONTAndAKilledCRIUEndNoSleep}
       - {package: internal/move/criu, name: TestATreeOutlivesASIGCONTAndACRIUKilledInItsSecondThread}
-  - name: replaced-node-with-a-new-address-never-gets-ready
-    kind: crash or hang
-    text: >-
-      A machine that takes a deleted Node's name, at another IP address, never becomes ready. Switch the old host off, and retire it.
-    scripts: [replaced-node-with-a-new-address-never-gets-ready]
   - name: pin-stops-a-sound-majority
     kind: crash or hang
     text: >-
-      Two sound replicas of three can wait for a vouch if one was briefly away, and the third died as the routers restarted, or has a full disk after a power cut. So can they if the third is dead and a clock jumps.
-    scripts: [returning-replica-waits-for-a-dead-ones-router, power-cut-with-a-pin-waits-for-a-full-disk, one-dead-and-one-clock-that-jumps]
-  - name: upgrade-pins-programs-where-perch-is-not-in-usr
-    kind: crash or hang
-    text: >-
-      If `perch` is installed outside the system's directories, as in `/opt`, no program moves between hosts with different builds, though a dry run passes. Install it in `/usr/local/bin`.
-    scripts: [upgrade-pins-programs-where-perch-is-not-in-usr]
-  - name: move-loses-a-unix-writers-sigio
-    kind: crash or hang
-    text: >-
-      A program that waits for `SIGIO` to write to a full Unix socket never gets it after a live move.
-    scripts: [move-loses-a-unix-writers-sigio]
+      Two sound replicas of three wait for a vouch if one was briefly away, and the third then died while most routers stay down. Start those routers again at their addresses.
+    tests:
+      - {package: internal/store/replica, name: TestAPinWithSilentWitnessesStopsNoSoundMajority}
   - name: suspended-client-blocks-a-restart
     kind: crash or hang
     text: >-
       After an aborted cold move, a containerd container stays stopped while a client of containerd is suspended with an unread reply, unless that is a `ctr` that only shows things. Resume or end the process that the agent's log names.
     scripts: [suspended-monitor-blocks-a-restart]
-  - name: finisher-changes-a-call
-    kind: crash or hang
-    text: >-
-      A large `write` to a Unix socket that was blocked during a live move goes on waiting if the reader then shuts its end down only for reading. Close that end instead.
-    scripts: [finisher-waits-on-a-half-shut-socket]
   - name: killed-holder-keeps-a-robust-mutex
     kind: crash or hang
     text: >-
@@ -363,36 +325,17 @@ bugs:
       If a machine with two hosts changes over while one agent is stopped, the shared `host.pem` works at its address until that agent starts again. Change over while both run.
     tests:
       - {package: internal/store/state, name: TestAChangeOverEndsTheSharedCertificateThoughAnAgentIsStopped}
-  - name: old-admin-certificate-gets-the-new-keys
-    kind: hole
-    text: >-
-      Until `perch keys retire`, a stolen `admin.pem` can make a token, and the machine that uses it keeps the new keys. No check names it. Keep strangers from the replicas while you replace keys.
-    scripts: [old-admin-certificate-gets-the-new-keys]
-  - name: late-host-adds-to-the-peerings-that-reopen-kept
-    kind: hole
-    text: >-
-      A host misses an unpeering, the others reboot, and a restored store is reopened without it. If the store kept other peerings, or did not know of that host, its return brings the ended one back. Check the peerings when it returns.
-    scripts: [late-host-adds-to-the-peerings-that-reopen-kept]
-  - name: revocation-misses-a-silent-gateway
-    kind: hole
-    text: >-
-      A revocation misses another user's gateway or Go program with its own certificate on that machine, if that alone is silent, or the named host is retired. Revoke each name that the machine joined under.
-    scripts: [revocation-misses-a-silent-gateway]
-  - name: restore-readmits-a-revoked-machine-that-rejoined
-    kind: hole
-    text: >-
-      After a backup, a host with the shared `host.pem` joins under another name, reboots and is revoked. Restoring that backup makes `host.pem` work at its address again. Give a token its host's name, or take a backup after joining.
-    scripts: [restore-readmits-a-revoked-machine-that-rejoined]
-  - name: revocation-misses-a-gateway-that-was-shut-down
-    kind: hole
-    text: >-
-      A revocation misses a gateway or Go program with its own certificate on that machine, if that host is off. Retire that host, and revoke its name too.
-    scripts: [revocation-misses-a-gateway-that-was-shut-down]
   - name: network-policy-is-ignored
     kind: hole
     text: >-
       Kubernetes accepts a NetworkPolicy, and nothing enforces it for Perch's pods. Keep them apart by [tenants](docs/reference/tenants.md).
     scripts: [network-policy-is-ignored]
+  - name: revoking-a-retired-host-misses-its-gateway
+    kind: hole
+    text: >-
+      Revoking a host that is already retired misses a gateway or Go program with its own certificate on that machine. Revoke before you retire, or revoke each name that the machine joined under.
+    tests:
+      - {package: internal/store/state, name: TestRevokingARetiredHostEndsItsGatewaysCertificate}
   - name: podman-move-leaves-a-log-with-its-own-path
     kind: other promise
     text: >-
@@ -460,7 +403,7 @@ bugs:
   - name: deadline-misses-a-long-outage
     kind: other promise
     text: >-
-      If the replicas' machines reboot during a drain, as little as 30 s of the outage comes off its deadline, so it is late. Set the deadline again.
+      If the replicas' machines reboot during a drain, and every router restarts too, as little as 30 s of the outage comes off its deadline, so it is late. Set the deadline again.
     tests:
       - {package: internal/store/driver, name: TestADeadlineCountsAllOfALongOutage}
   - name: dump-fills-the-first-hole-of-a-tmpfs-file
@@ -572,26 +515,20 @@ bugs:
   - name: move-drops-memory-high-and-limits-on-disks
     kind: other promise
     text: >-
-      A move drops `cpu.idle`, `io.latency` and limits on huge pages if they were set on the container's cgroup, and a `daemon-reload` at the target may reset `memory.zswap.max`.
-    stock: [move-drops-memory-high-and-limits-on-disks]
+      A move drops `io.bfq.weight`, `rdma.max` and `misc.max` if they were set on the container's cgroup, and a `daemon-reload` at the target may reset `memory.zswap.max`.
     tests:
       - {package: internal/move/criu, name: TestEveryLimitOfVersion2IsCopied}
   - name: freeze-outlasts-its-forecast
     kind: other promise
     text: >-
-      A freeze can last 3 to 20 s where its forecast was under 100 ms. That takes thousands of zombies or watches, large deleted files or send queues, a child that starts during the copy, or a file that is rewritten faster than the link. Set `--max-stall`.
-    scripts: [zombies-freeze-a-container-far-beyond-its-forecast, child-born-in-the-copy-freezes-its-task-for-seconds, deleted-files-freeze-nginx-far-beyond-its-forecast, full-send-queues-freeze-nginx-far-beyond-its-forecast, file-writer-freezes-far-beyond-its-forecast, fast-writer-of-files-is-frozen-for-its-whole-file, many-watches-freeze-a-container-far-beyond-its-forecast]
+      A freeze can last 3 to 20 s where its forecast was under a second. That takes large deleted files or send queues on a slow link, a child that starts during the copy, or a file that is rewritten faster than the link. Set `--max-stall`.
+    scripts: [child-born-in-the-copy-freezes-its-task-for-seconds, deleted-files-freeze-nginx-far-beyond-its-forecast, full-send-queues-freeze-nginx-far-beyond-its-forecast, file-writer-freezes-far-beyond-its-forecast, fast-writer-of-files-is-frozen-for-its-whole-file]
   - name: dry-run-passes-what-freezes-in-vain
     kind: other promise
     text: >-
       A dry run passes some tasks whose live moves abort in the freeze. They have an old signal frame on a waiting stack, or forked workers in swap. Move those cold.
     scripts: [old-signal-frame-keeps-a-waiting-task-from-moving]
-    stock: [forked-workers-in-swap-are-refused-a-live-move, squashed-root-keeps-a-file-on-nfs-from-moving, dry-run-misses-a-deleted-file-on-nfs]
-  - name: default-stall-refuses-a-family
-    kind: other promise
-    text: >-
-      A program of some 150 processes is refused a live move for its forecast. Pass `--max-stall none`.
-    scripts: [holds-ordinary-tasks-move]
+    stock: [forked-workers-in-swap-are-refused-a-live-move]
   - name: pod-move-cuts-a-port-forward
     kind: other promise
     text: >-
@@ -648,8 +585,8 @@ bugs:
   - name: dry-run-misses-what-only-the-freeze-checks
     kind: other promise
     text: >-
-      A dry run passes a task with unread data in a pseudo-terminal, a JVM whose child is under 5 s old, and a Podman container with `--interactive`. Their live moves then abort in the freeze. Move those cold.
-    scripts: [dry-run-passes-unread-terminal-data, dry-run-passes-a-jvms-young-child, dry-run-passes-an-interactive-container]
+      A dry run passes a JVM whose child is under 5 s old. If that child lasts, the live move aborts in the freeze. Move it cold.
+    scripts: [dry-run-passes-a-jvms-young-child]
   - name: descriptors-in-flight-abort-a-move
     kind: other promise
     text: >-
@@ -671,11 +608,6 @@ bugs:
     text: >-
       If a client has sent its request and its end of file to a server whose accept queue is full, the client's move by CRIU can reset that connection, as when it has two descriptors. Give the server a backlog that fits its bursts.
     scripts: [criu-resets-half-closed-connections-with-two-descriptors]
-  - name: cut-resets-connections-that-cookies-were-opening
-    kind: other promise
-    text: >-
-      A cut can reset connections whose handshake by SYN cookie was under way. Give the server a backlog that fits its bursts.
-    scripts: [cut-resets-connections-that-cookies-were-opening]
   - name: forked-server-on-a-like-device-cannot-move
     kind: other promise
     text: >-
@@ -692,18 +624,13 @@ bugs:
       A host's directory that has moved with a Podman container is read-only on the source until that container has been removed. A bind mount that another program than `perch-runc` makes of it meanwhile stays read-only. Mount it again.
     tests:
       - {package: tests/containers, name: TestAnothersBindMountIsWritableOnceAMoveHasEnded}
-  - name: locked-filter-keeps-a-shared-udp-port-from-moving
+  - name: gateways-death-after-its-long-pause-waits-3-s
     kind: other promise
     text: >-
-      A task whose UDP sockets share a port by `SO_REUSEPORT`, and have `SO_LOCK_FILTER`, aborts its live move in the freeze, unharmed. Move it cold.
-    scripts: [locked-filter-keeps-a-shared-udp-port-from-moving]
-  - name: go-program-under-its-profiler-never-moves
+      If an outside host's TCP handshake took over 0.9 s, and a gateway's death then loses that host's first message, it waits for 3 s or more. No byte is lost.
+    scripts: [gateways-death-after-its-long-pause-waits-3-s]
+  - name: killed-agent-that-goes-back-strands-a-sealed-volume
     kind: other promise
     text: >-
-      CRIU cannot move a container in which Go's CPU profiler is on, though a dry run passes it. A standby can. Stop the profiler for the move.
-    scripts: [go-program-under-its-profiler-never-moves]
-  - name: gateways-death-after-its-pause-waits-3-s
-    kind: other promise
-    text: >-
-      If an outside host's TCP handshake was held up at a gateway, or took over 0.9 s, and a gateway's death then loses that host's first message, it waits for 3 s or more. No byte is lost.
-    scripts: [gateways-death-after-its-pause-waits-3-s]
+      If an agent is killed within seconds of a Podman container's move, and the next agent there is one of 0.7, the container's files stay read-only on that host. It cannot move back, or restarts read-only if its cold move aborts. Start 0.8 once more, or reboot.
+    scripts: [killed-agent-that-goes-back-strands-a-sealed-volume]
