@@ -11,3 +11,8 @@
 **Tests.** `TestField02SocketsCrossMachinesAndComeBack`, and `TestKernelGetsNoPacketOnceTheCheckpointHasBegun`, which was written after the fix.
 
 **Cost.** A second move waits for the first one's `resume`.
+
+**On starved cores the script can still fail,** with connections that fall short, and none that is wrong or reset. We played a copy that waits 40 s in place of 8, at a load of about 300.
+Seven of ten runs ended whole, within 23 s. There the client's sockets had measured round trips of 2 to 6 s, and were waiting for timers of 5 to 22 s.
+In the other three, 1, 24 and 35 connections were still behind after 40 s. Those that we looked at had a gap in each direction, had got nothing in order for 20 to 35 s, and had timed out two or three times, though acknowledgements still came.
+Why their repeats went unanswered was not established.

@@ -25,6 +25,10 @@ So the iterators are the whole cause in the rounds. But a move has about ten rou
 | Hold nothing in the rounds | It works, but leaves the bug. A record could then be of a freed socket, so it must be checked against the file's life before the standby is made from it. Not kept. |
 | Hold nothing in the checks either | Each would need the kernel's members in place of a call, and a kernel without BTF would have no checks. Not built. |
 | Stop the task for the checks | It is exact, but adds a second pause that grows with the descriptors, and a dry run must not stop a task. Not built. |
+| Have the task's `close` wait in BPF while the mover holds a file | It would cover every reader at once. But such a program can only spin, and hooks every `close` on the machine. Not built. |
 | Leave the checks of descriptors to the freeze | A standby needs few of them, so this and the first option would nearly cure its moves. A move by CRIU would be frozen in vain for what is now refused at once. Not built. |
+
+A second reading for 0.8 found five iterators that hold files: the standby's, pre-copy's, and three in package `inodes`. The checks list descriptors in `/proc` at dozens of places.
+A program that binds again at once also gets the same addresses for its next socket, so a record that is read without a hold must be checked by the socket's inode number, before and after. Nothing more was built.
 
 The tests' `random.c` and `restless.c` still try a `bind` again, and the activity `watches` still waits for its event.
