@@ -903,6 +903,7 @@ Input was taken in another meaning, or a message, the package or the manual said
 - [A mistyped rack to avoid was ignored](bugs/excluded-racks-are-not-checked.md)
 - [The guide's second restore took the first one's backup](bugs/guides-second-restore-takes-the-first-ones-backup.md)
 - [Input was taken in another meaning, or in silence](bugs/input-with-another-meaning.md)
+- [A mover that the watchdog killed gave only `EOF`](bugs/killed-mover-gives-no-reason.md)
 - [A list on several lines was cut to its first](bugs/list-on-several-lines.md)
 - [Small things that the manual said and the product did not do](bugs/manual-said-untrue-things.md)
 - [Steps in the operator's pages that did not work as written](bugs/operators-steps-that-did-not-work.md)
@@ -981,4 +982,4 @@ The entry collects unrelated bugs, or its cause was never traced.
 These entries have no line in the list of labels.
 
 - [A cut reset connections that SYN cookies were opening](bugs/cut-resets-connections-that-cookies-were-opening.md)
-- [A second copy of a SYN reset a connection that a cookie had opened](bugs/second-syn-resets-a-cookies-connection.md)
+- [A second copy of a SYN resets a connection that a cookie has opened (open)](bugs/second-syn-resets-a-cookies-connection.md)

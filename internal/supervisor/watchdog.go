@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -29,9 +30,11 @@ const (
 func watched(socket string, step func() error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	var wasSilent atomic.Bool
 	go func() {
 		for wait.For(ctx, pingInterval) {
 			if isSilent(ctx, socket) {
+				wasSilent.Store(true)
 				killMover(socket)
 			}
 		}
@@ -39,6 +42,9 @@ func watched(socket string, step func() error) error {
 	err := step()
 	if isOverdue(err) {
 		killMover(socket)
+	}
+	if err != nil && wasSilent.Load() {
+		return fmt.Errorf("its mover did not answer for %v, and was killed: %w", maxSilence*pingInterval, err)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -23,8 +24,10 @@ func TestAMoverThatNeverClaimsItsListenerIsKilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	noteMover(socket, hung.Process.Pid)
-	killMover(socket) // which needs nothing that only this agent knows
-	if err := hung.Wait(); err == nil {
+	// The watchdog needs nothing that only this agent knows.
+	if err := watched(socket, hung.Wait); err == nil {
 		t.Error("it was left to end by itself")
+	} else if !strings.Contains(err.Error(), "did not answer for 8s, and was killed") {
+		t.Errorf("the step does not say why it failed: %v", err)
 	}
 }

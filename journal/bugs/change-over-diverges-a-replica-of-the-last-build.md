@@ -8,7 +8,7 @@
 
 **Fix.** Later builds put uptimes in every Raft message. While a member's last message had none, the leader amends only what the first build does, and refuses the new operations for the time being.
 
-**Test.** `change-over-diverges-a-replica-of-the-last-build`, with `EARLIER` naming a binary of aa3f1ed0.
+**Test.** `change-over-diverges-a-replica-of-the-last-build`, with `EARLIER` naming a binary of aa3f1ed0. It went when no build could run beside that one any more.
 
 **Cost.** Those fixes wait for the last replica. This is no cluster version: a replica of the first build that the present leader has never heard must be upgraded before it returns,
 and routers of that build stop following at a `checkpoint_ended` event. Release 0.5 is not affected.

@@ -10,3 +10,5 @@
 To refuse a backup at version 0.4 would also refuse the last one of a fleet that has since been upgraded.
 
 **Tests.** `restore-in-mid-upgrade-strands-hosts` fails. It holds with 0.5 as the old release, in `holds-mid-upgrade-from-0-5`.
+
+That script now begins with 0.7, the only earlier release that runs beside 0.8.

@@ -792,6 +792,7 @@ class Judge:
     def names(s):
         """Each name has one writer. The store answers with its holder during the call, and a router with one of the last second, in which it notices a cut."""
         writes = dd(lambda: [{"t0": 0, "t": 0, "id": 0}])
+        for w in s.R["maybenamed"]: check("Names", s.recovered_during(w), "a naming was forgotten with no recovery", w)
         for w in s.R["named"]: writes[w["name"]].append(w)
         asked = [{"t0": int(f[2]), "t": int(f[0]), "name": f[3], "id": int(f[4]), "by": run} for run, lines in s.R["ends"][0].items() for f in lines if f[1] == "HOLDER"]
         for p in s.R["pod"]: writes[p["pod"]].append({"t0": p["t0"], "t": p.get("added", INF), "id": p["id"]})
@@ -806,12 +807,14 @@ class Judge:
             if r["by"] == "store": check("Names", r["id"] in may, "the store gave a name's wrong holder", r, may, s.when(r["t"]))
             else: check("DNS", r["id"] in may, "a router gave a name's wrong holder", r, may, s.when(r["t"]), s.when(all[first]["t"]), s.around(r["t"] - 3 * S, r["t"]))
 
+    def recovered_during(s, r): return any(f["what"] in ("restore", "vouch") and f["t0"] < r["t"] and f["t1"] > r["t0"] for f in s.R["fault"])
+
     def around(s, a, b): return [(f["nodes"][0], f["what"], s.when(f["t0"]), s.when(f["t1"])) for f in s.R["fault"] if f["t0"] < b and f["t1"] > a]
 
     def terms(s):
         for a, b in zip(s.R["term"], s.R["term"][1:]): check("Terms", a["term"] < b["term"], "a term did not rise", a, b)
         for r in s.R["under"]:
-            ended = any(f["what"] in ("restore", "vouch") and f["t0"] < r["t"] and f["t1"] > r["t0"] for f in s.R["fault"])
+            ended = s.recovered_during(r)
             if r["term"] != r["latest"]: check("Terms", reason(r["res"]) == "stale_term" or ended and reason(r["res"]) == "forgotten", "a write of an old term was taken", r)
             else: check("Terms", ended or reason(r["res"]) != "stale_term", "a write of the present term was refused", r)
 

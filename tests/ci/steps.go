@@ -102,7 +102,7 @@ func (p *plan) faultScripts() error {
 	backups.After = []*queue.Job{p.buildReleases}
 	backups.Estimate = 11 * time.Minute
 	for _, script := range all {
-		job := p.scriptJob("scripts", script, p.withKubernetes())
+		job := p.scriptJob("scripts", script, append(p.withKubernetes(), "NODE="+filepath.Join(p.programs, "node/bin/node")))
 		if as, isListed := listed[script.Name]; isListed {
 			job.Need, job.Estimate = as.Need, as.Estimate
 		}

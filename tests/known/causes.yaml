@@ -335,6 +335,7 @@ key-replacement-surprised-its-operator: several
 killed-add-cancels-a-later-discard: half-done
 killed-checkpoint-takes-the-last-files: half-done
 killed-dump-kills-the-task: half-done
+killed-mover-gives-no-reason: interface
 killed-shim-loses-a-task-whose-cold-move-aborts: platform
 killed-source-forgets-its-move: half-done
 killed-standby-abandons-a-mutex: missed-case
