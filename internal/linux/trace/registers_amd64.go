@@ -59,9 +59,8 @@ func (c Call) IsEndless() bool {
 	return c.Number == unix.SYS_SEMOP
 }
 
-// WaitsEndlessly reports whether its thread was stopped in such a call, or in one that has been marked with its deadline.
-// Either must be made again.
-func (c Context) WaitsEndlessly() bool {
+// MustRepeatWait reports whether its thread was stopped in such a call, or in one that has been marked with its deadline.
+func (c Context) MustRepeatWait() bool {
 	_, isMarked := markedCall(&c.Regs)
 	return isMarked || callIn(&c.Regs).IsEndless()
 }

@@ -44,8 +44,8 @@ func HasFinisher(int) (bool, error) { return false, nil }
 // AddFinisher needs x86-64.
 func AddFinisher(int) error { return ErrUnfit }
 
-// WaitsEndlessly knows of no such call.
-func (Context) WaitsEndlessly() bool { return false }
+// MustRepeatWait knows of no such call.
+func (Context) MustRepeatWait() bool { return false }
 
 // WatchWaits has nothing to watch for.
 func WatchWaits() (end func(), _ error) { return func() {}, nil }

@@ -469,7 +469,7 @@ func (b *brake) mend(ctx context.Context, root int) []sleep {
 				failures = append(failures, fmt.Errorf("process %q: %w", s.name, err))
 			}
 			for _, c := range n.Saved.Threads {
-				if c.WaitsEndlessly() {
+				if c.MustRepeatWait() {
 					restarts[c.Thread] = ""
 				}
 			}
@@ -562,7 +562,7 @@ func (n *brakeNote) restore(root int) error {
 
 // lift is release for a tree that has only been stopped, and so gets no mend.
 func (b *brake) lift(tree Tree) error {
-	return errors.Join(tree.eachProcess(b.noteStops), repeatEndlessWaits(tree), b.release(tree.Root))
+	return errors.Join(tree.eachProcess(b.noteStops), repeatWaits(tree), b.release(tree.Root))
 }
 
 // release continues the processes that were running.

@@ -27,8 +27,8 @@ type sleep struct {
 	stoppedAt time.Time
 }
 
-// repeatEndlessWaits is for a tree that is to go on from its stop without a dump. It also has timed waits keep their deadlines.
-func repeatEndlessWaits(tree Tree) error {
+// repeatWaits is for a tree that is to go on from its stop without a dump.
+func repeatWaits(tree Tree) error {
 	restarts := map[int]string{}
 	ids, err := tree.ids(true)
 	for _, tid := range ids {
