@@ -16,7 +16,8 @@ A thread that only waits for the mutex counts too, since its twin may have taken
 **Fix.** `criu/robust.go`. Before the last round, the source hides each list that is not empty, in a process that has a shared mapping of a named file. The target's copy gets the odd word with its memory.
 Resume reveals the lists of whichever copy runs, from a note that outlasts the mover. A standby maps shared files only after it has its last anonymous pages, so it never has them beside an older list. Hiding its earlier lists too was [a mistake](standby-flips-a-bit-in-a-former-stack.md).
 
-**What it costs.** Each freeze reads 24 bytes of every thread. If a process is killed for good during its freeze, its mutexes are not marked, as after a loss of power.
+**What it costs.** Each freeze reads 24 bytes of every thread. If a process is killed for good during its freeze, its mutexes are not marked, as after a loss of power (`killed-holder-keeps-a-robust-mutex`).
+Left to try: the source could note each held mutex's file and offset as it hides the list, and mark them itself once the move has aborted and that process has died.
 While the cluster version is 0.6 nothing is hidden, since such a target would never reveal it.
 
 **Tests.** `robust_mutex` in `TestStateIsCarried` and in `TestEachEngineCarriesWhatOrdinaryProgramsHave`. The second kills a finished copy, and also checks that a thread's real end still marks the mutex.

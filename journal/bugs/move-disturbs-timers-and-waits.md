@@ -14,7 +14,7 @@ The timers are now made before the signals are queued. Where the source's queue 
 
 `timer_getoverrun` gives `it_overrun_last`. In `kernel/time/posix-timers.c` only the taking of a periodic timer's signal sets that, and `timer_settime` clears it. So the standby sets the timer as it was before its last signal, and takes that signal again with `rt_sigtimedwait`. The kernel counts the same overruns, and moves the timer to the same next tick. The count is read back, and a timer that has come due meanwhile is set again in the usual way.
 
-| Still lost | Why |
+| Still lost (`move-forgets-a-timers-last-overruns`) | Why |
 |---|---|
 | The timer is due again | Taking a signal moves the end past the present, and no call moves it back without clearing the count. So the copy can have the old count or the ticks since, and not both. It gets the ticks: every program reads those, and the count only if it was stopped just before that call. |
 | It is a relative one of `CLOCK_REALTIME` | The earlier end lies in the past, so the timer would become absolute, as below. |
@@ -22,7 +22,7 @@ The timers are now made before the signals are queued. Where the source's queue 
 | It counts processor time | The copy's clock starts from zero, so it has no earlier ticks. |
 | CRIU carries the task, and the timer signals a later thread | [The port to CRIU](criu-delays-timers.md) has only the first thread make calls. |
 
-A refusal was [tried before](../standby-kinds.md#timers-that-send-signals). A quick timer on a busy host often has overruns, and nothing shows whether its program will ask.
+Only the last row has a fix left to try, which is a visit to that thread. A refusal was [tried before](../standby-kinds.md#timers-that-send-signals). A quick timer on a busy host often has overruns, and nothing shows whether its program will ask.
 
 **Tests.** The row `taken-overruns`, which failed before. `overrun-ticks` counts every tick of 24 such timers: in 320 moves on crowded cores, 135 of 3,371 came due as they were set, and none lost a tick. `TestADueTimerKeepsTheOverrunsOfItsLastSignal` is expected to fail.
 
@@ -55,7 +55,7 @@ Linux drives a relative timer of that clock by the monotonic one, and an absolut
 
 CRIU has the opposite fault too: its `restore_posix_timers` sets every timer with a relative time. That [has been fixed](criu-delays-timers.md).
 
-No further way is known for the due timer. `common_hrtimer_arm` adds the present to a relative time, which may not be negative, so such a timer cannot be given an end that has passed.
+No further way is known for the due timer (`move-ties-a-due-timer-to-the-time-of-day`). `common_hrtimer_arm` adds the present to a relative time, which may not be negative, so such a timer cannot be given an end that has passed.
 
 **Test.** `TestADueRelativeTimerIgnoresTheTimeOfDay` is expected to fail.
 

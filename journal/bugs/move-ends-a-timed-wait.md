@@ -42,7 +42,8 @@ These still get `EINTR`, as `TestAStopEndsNoOtherTimedWait` shows for three of t
 | A socket's calls under `SO_RCVTIMEO` or `SO_SNDTIMEO` | The timeout belongs to the socket, and only code in the task could put it back. |
 | An `epoll_wait` that is inlined, or that had yet to sleep, or that `SIGSTOP` woke in the place of a parked first thread | The program may need `r10`, or there is no note. |
 
-They need the waiter, which a later release can use once every release that a cluster can go back to carries its code. Nothing is left to try in this one.
+They need the waiter, which a later release can use once every release that a cluster can go back to carries its code.
+One smaller cure is left to try for the first row: put the copy in the red zone, where the code after the call shows that its wrapper has nothing there. `sigtimedwait` would also need proof that `rdx` is unused, which the ABI does not give, since that register carries arguments and results.
 
 ## The first fix: built, and undone
 
