@@ -9,11 +9,12 @@
 **Fix.** Twelve more files of version 2 go into the configuration that the target is given. The limits on disks of both versions become its `blockIO`, by the disks' numbers, as a runtime's own flags do. A target without such a disk fails to create the copy, before the freeze.
 The freeze compares them again, as it does the other limits.
 
-**Cost.** Up to 16 more small reads in that comparison, which runs beside the last round.
+A second fix added `cpu.idle`, `io.latency`, `io.bfq.weight`, `io.prio.class`, and the limits on huge pages, RDMA, devices' memory and miscellaneous resources. An idle cgroup is given no weight, since Linux refuses one.
 
-**Not known.** The test machines have no controller under version 2, and the stock test was not played again. runc tells systemd of `memory.high` and `memory.min`, but writes the others itself, so a `daemon-reload` at the target may reset those that systemd manages.
-`cpu.idle`, `io.latency` and the limits on huge pages of 2 MiB and 1 GiB were added later, and are as untried on a real cgroup. An idle cgroup is given no weight, since Linux refuses one.
-`io.bfq.weight` and the limits on RDMA and miscellaneous resources still arrive only if the container was started with them.
+**Cost.** Up to 27 more small reads in that comparison, which runs beside the last round.
 
-**Tests.** `TestTheLimitsOfBothVersionsAreCopied`, on files that stand for both versions, and `move-drops-a-limit-on-a-disk`.
-`TestEveryLimitOfVersion2IsCopied` is expected to fail.
+**Not known.** The test machines have no controller under version 2, so the second fix has met no real cgroup.
+
+**What is left.** Linux takes one device or resource in each write, and runc writes a file once. So `io.latency`, `rdma.max`, `misc.max` or `dmem.max` is still dropped if it limits several. The mover could write those itself. `TestEveryLimitOfVersion2IsCopied` is expected to fail.
+
+**Tests.** `TestTheLimitsOfBothVersionsAreCopied`, on files that stand for both versions, and `move-drops-a-limit-on-a-disk`. An independent test played the stock test after the first fix. It passed, also after a `daemon-reload`.

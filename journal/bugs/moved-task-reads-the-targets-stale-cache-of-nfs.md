@@ -28,4 +28,4 @@ That adds a round trip to the freeze for each 16 such files, and nothing if ther
 
 Dropping all names turned out to [wait for neighbours](neighbours-writes-to-a-share-freeze-an-arrival.md), so the freeze now usually refreshes every cached name instead.
 
-**Tests.** `TestATargetForgetsWhatItHasCachedOfAShare` and `TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test was not played again.
+**Tests.** `TestATargetForgetsWhatItHasCachedOfAShare` and `TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere`, with two bindfs mounts. The test machines' kernel has no NFS, and the stock test, which passed after the first fix, was not played after the later ones.

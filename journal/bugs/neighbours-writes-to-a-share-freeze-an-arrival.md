@@ -16,4 +16,4 @@ so the target also tries to link the root directory there, which always fails. I
 
 **Cost.** A round trip or two in the freeze for each 16 cached names. The freeze still drops all names, and so still waits, if other programs on the target have cached over 4,096 below the task's own directory during the copy, or if the kernel cannot list them.
 
-**Tests.** The script of this name, and `TestAFreezeLeavesANeighboursPartOfAShareAlone`. NFS was only read, since the test machines' kernel lacks it.
+**Tests.** The script of this name, and `TestAFreezeLeavesANeighboursPartOfAShareAlone`. `TestAFreezeLeavesANeighbourAloneAfterManyLookups` is expected to fail. NFS was only read, since the test machines' kernel lacks it.

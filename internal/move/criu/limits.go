@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +82,12 @@ type setting struct{ file, usual string }
 
 const inherited = "inherited"
 
+// listing is what a new cgroup has in a file with a line for each device or resource, once the lines without a limit are left out.
+const listing = ""
+
+// limitedLine matches such a line if it has a number for a value.
+var limitedLine = regexp.MustCompile(`(?m)^.*[ =]\d+( .*)?$`)
+
 // unlimited is how version 1 shows that there is no limit on memory.
 var unlimited = strconv.Itoa(math.MaxInt &^ (os.Getpagesize() - 1))
 
@@ -102,7 +109,8 @@ var limits = []limit{
 var unifiedLimits = []setting{
 	{"memory.high", "max"}, {"memory.min", "0"}, {"memory.swap.high", "max"}, {"memory.zswap.max", "max"}, {"memory.zswap.writeback", "1"},
 	{"memory.oom.group", "0"}, {"cpu.max.burst", "0"}, {"cpu.uclamp.min", "0.00"}, {"cpu.uclamp.max", "max"}, {"io.weight", "default 100"},
-	{"cgroup.max.depth", "max"}, {"cgroup.max.descendants", "max"}, {"cpu.idle", "0"}, {"io.latency", ""},
+	{"cgroup.max.depth", "max"}, {"cgroup.max.descendants", "max"}, {"cpu.idle", "0"}, {"io.bfq.weight", "default 100"},
+	{"io.prio.class", "no-change"}, {"io.latency", listing}, {"rdma.max", listing}, {"misc.max", listing}, {"dmem.max", listing},
 	{"hugetlb.2MB.max", "max"}, {"hugetlb.2MB.rsvd.max", "max"}, {"hugetlb.1GB.max", "max"}, {"hugetlb.1GB.rsvd.max", "max"},
 }
 
@@ -280,6 +288,13 @@ func (c cgroups) copyUnifiedTo(resources map[string]any) error {
 		}
 		if err != nil {
 			return err
+		}
+		if s.usual == listing {
+			lines := limitedLine.FindAllString(value, -1)
+			if len(lines) > 1 { // runc would write them at once, and Linux could give the first device the last one's limit.
+				continue
+			}
+			value, unusual = strings.Join(lines, ""), len(lines) == 1
 		}
 		if value == unlimited { // A limit on huge pages that has never been set reads so.
 			value, unusual = "max", false

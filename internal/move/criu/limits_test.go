@@ -66,6 +66,11 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 		[]string{""},
 		map[string]string{"cpu.idle": "1", "cpu.weight": "0", "io.latency": "8:0 target=75", "hugetlb.2MB.max": "4194304", "hugetlb.1GB.max": unlimited},
 		`{"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"cpu.idle":"1","hugetlb.2MB.max":"4194304","io.latency":"8:0 target=75"}}`,
+	}, {
+		[]string{""},
+		map[string]string{"misc.max": "sev max\nsev_es 1", "rdma.max": "mlx4_0 hca_handle=2 hca_object=max \nmlx4_1 hca_handle=max hca_object=max ",
+			"dmem.max": "drm/0000:03:00.0/vram0 max", "io.bfq.weight": "default 100", "io.prio.class": "idle"},
+		`{"cpu":{"quota":5000},"memory":{"limit":64},"unified":{"io.prio.class":"idle","misc.max":"sev_es 1","rdma.max":"mlx4_0 hca_handle=2 hca_object=max "}}`,
 	}} {
 		dir, groups := t.TempDir(), cgroups{}
 		for _, name := range c.controllers {
@@ -85,11 +90,11 @@ func TestTheLimitsOfBothVersionsAreCopied(t *testing.T) {
 
 func TestEveryLimitOfVersion2IsCopied(t *testing.T) {
 	dir, resources := t.TempDir(), map[string]any{}
-	must(0, os.WriteFile(dir+"/misc.max", []byte("sev 1\n"), 0o600))
+	must(0, os.WriteFile(dir+"/misc.max", []byte("sev 1\nsev_es 2\n"), 0o600))
 	must(0, cgroups{"": dir}.copyTo(resources))
 	var symptom error
 	if len(resources) == 0 {
-		symptom = errors.New("misc.max is dropped")
+		symptom = errors.New("limits on two resources are dropped")
 	}
 	known.Fails(t, "move-drops-memory-high-and-limits-on-disks", symptom)
 }

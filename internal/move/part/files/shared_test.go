@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/tests/known"
 )
 
 // mountShare shows a directory as a network file system would, with its own device and caches.
@@ -232,22 +234,40 @@ func TestATargetForgetsTheSizeOfASharesFileThatIsOpenThere(t *testing.T) {
 	m.commit(t)
 }
 
-// To drop all names would wait for whatever the neighbour has written.
-func TestAFreezeLeavesANeighboursPartOfAShareAlone(t *testing.T) {
-	needs(t, "bindfs")
-	if !isolated(t) {
-		return
-	}
+// disturbNeighbour moves a task whose target looks for some names in its directory during the copy. It returns an error if the
+// freeze has dropped all that is cached of the share, which waits for whatever a neighbour has written.
+func disturbNeighbour(t *testing.T, names int) error {
 	server := fill(t, t.TempDir(), "task/log", "1", "neighbour/db", "1")
 	a, b := pair(t, Tree{Kind: Bind})
 	share := t.TempDir()
 	mountShare(t, server+"/task", a.dir, "")
 	mountShare(t, server, share, ",attr_timeout=600,entry_timeout=600")
 	mount(t, share+"/task", b.dir, "", unix.MS_BIND, "")
+	m := begin(a, b)
+	must(t, m.step(false))
+	for n := range names {
+		_, _ = os.Stat(fmt.Sprint(b.dir, "/absent-", n))
+	}
 	_, err := os.Stat(share + "/neighbour/db")
-	must(t, err, os.Remove(server+"/neighbour/db"), carry(t, a, b))
+	must(t, err, os.Remove(server+"/neighbour/db"), m.step(true))
+	m.commit(t)
 	if _, err := os.Stat(share + "/neighbour/db"); err != nil {
-		t.Error("the whole share's cache was dropped: ", err)
+		return fmt.Errorf("the whole share's cache was dropped: %w", err)
+	}
+	return nil
+}
+
+func TestAFreezeLeavesANeighboursPartOfAShareAlone(t *testing.T) {
+	needs(t, "bindfs")
+	if isolated(t) {
+		must(t, disturbNeighbour(t, 0))
+	}
+}
+
+func TestAFreezeLeavesANeighbourAloneAfterManyLookups(t *testing.T) {
+	needs(t, "bindfs")
+	if isolated(t) {
+		known.Fails(t, "freeze-outlasts-its-forecast", disturbNeighbour(t, 2*mostNames))
 	}
 }
 
