@@ -535,6 +535,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A late garbage collector orphans a moved pod's Secret](bugs/late-collector-orphans-a-moved-pods-secret.md)
 - [A signal to a frozen source's process id was lost](bugs/late-signals.md)
 - [ListenAgain was refused because its agent's report was late](bugs/listen-again-outruns-its-agents-report.md)
+- [Two local clusters could draw the same addresses](bugs/local-clusters-draw-one-subnet.md)
 - [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
 - [A move by CRIU lost a timer that came due in the dump](bugs/move-loses-a-timer-that-is-due.md)
 - [A move missed a process that opened a task's file just before the freeze](bugs/move-misses-a-late-writer.md)

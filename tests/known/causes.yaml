@@ -380,6 +380,7 @@ listener-closed-in-a-restore-stays: lost-history
 listener-leaves-its-task: several
 listener-loses-its-address: missed-case
 live-copy-yields-to-a-dead-host: lost-history
+local-clusters-draw-one-subnet: race
 locked-filter-keeps-a-shared-udp-port-from-moving: not-carried
 log-stops-a-node: platform
 lone-old-disk-serves-alone: lost-history

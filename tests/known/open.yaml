@@ -515,14 +515,16 @@ bugs:
   - name: move-drops-memory-high-and-limits-on-disks
     kind: other promise
     text: >-
-      A move drops `io.bfq.weight`, `rdma.max` and `misc.max` if they were set on the container's cgroup, and a `daemon-reload` at the target may reset `memory.zswap.max`.
+      A move drops `io.latency`, `rdma.max`, `misc.max` or `dmem.max` if that was set on the container's cgroup for several devices or resources. Set it again on the target.
     tests:
       - {package: internal/move/criu, name: TestEveryLimitOfVersion2IsCopied}
   - name: freeze-outlasts-its-forecast
     kind: other promise
     text: >-
-      A freeze can last 3 to 20 s where its forecast was under a second. That takes large deleted files or send queues on a slow link, a child that starts during the copy, or a file that is rewritten faster than the link. Set `--max-stall`.
+      A freeze can last 3 to 20 s where its forecast was under a second. That takes large deleted files or send queues on a slow link, a child that starts during the copy, a file that is rewritten faster than the link, or a target that scans the task's directory on a share while it writes much there. Set `--max-stall`.
     scripts: [child-born-in-the-copy-freezes-its-task-for-seconds, deleted-files-freeze-nginx-far-beyond-its-forecast, full-send-queues-freeze-nginx-far-beyond-its-forecast, file-writer-freezes-far-beyond-its-forecast, fast-writer-of-files-is-frozen-for-its-whole-file]
+    tests:
+      - {package: internal/move/part/files, name: TestAFreezeLeavesANeighbourAloneAfterManyLookups}
   - name: dry-run-passes-what-freezes-in-vain
     kind: other promise
     text: >-
@@ -634,3 +636,8 @@ bugs:
     text: >-
       If an agent is killed within seconds of a Podman container's move, and the next agent there is one of 0.7, the container's files stay read-only on that host. It cannot move back, or restarts read-only if its cold move aborts. Start 0.8 once more, or reboot.
     scripts: [killed-agent-that-goes-back-strands-a-sealed-volume]
+  - name: second-syn-resets-a-cookies-connection
+    kind: other promise
+    text: >-
+      If a slow gateway makes a task's SYN reach an outside server twice, and that server is busy enough to answer only one copy by a SYN cookie, the connection is reset. Give the server a backlog that fits its bursts.
+    scripts: [second-syn-resets-a-cookies-connection]

@@ -74,8 +74,9 @@ type Cluster struct {
 	Replicas, Routers, Hosts []*Node
 	Gateways                 []*Node
 
-	cfg  Config
-	lock *os.File
+	cfg    Config
+	lock   *os.File
+	subnet net.Listener // the claim on its addresses, once it has any
 }
 
 // Start makes a new cluster, and returns once it can move tasks.
@@ -110,6 +111,9 @@ func (c *Cluster) Close() error {
 	err = errors.Join(err, c.cfg.Home.clear())
 	for _, a := range attached { // they outlive agents, and `perch run` stops a program whose device has gone
 		err = errors.Join(err, machine.Unplug(a))
+	}
+	if c.subnet != nil {
+		err = errors.Join(err, c.subnet.Close())
 	}
 	return errors.Join(err, c.lock.Close())
 }
@@ -195,10 +199,11 @@ func (c *Cluster) routersReady(s client.Status) bool {
 
 // create lays out the nodes, and makes the keys and the replicas' disks.
 func (c *Cluster) create() error {
-	at, err := freeSubnet()
+	at, subnet, err := claimSubnet()
 	if err != nil {
 		return err
 	}
+	c.subnet = subnet
 	home := c.cfg.Home
 	replicas := make([]addr.Locator, c.cfg.Replicas)
 	for i := range replicas {
@@ -254,20 +259,18 @@ func (c *Cluster) node(name string, role cluster.Role, at addr.Locator, args ...
 	return &Node{Name: name, Role: role, Locator: at, Command: command, Log: c.cfg.Home.path("logs", name+".log")}
 }
 
-// freeSubnet picks a loopback /24 whose first address is unused, so that local
-// clusters do not collide, and returns its locators by their last byte.
-func freeSubnet() (func(int) addr.Locator, error) {
-	var err error
+// claimSubnet picks a loopback /24, and returns its locators by their last byte. No other local cluster gets it until the
+// claim is closed, even while this one's nodes are down.
+func claimSubnet() (at func(int) addr.Locator, claim net.Listener, err error) {
 	for range 16 {
 		second, third := byte(1+rand.N(254)), byte(rand.N(256))
-		at := func(last int) addr.Locator {
+		at = func(last int) addr.Locator {
 			locator, _ := addr.LocatorFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, second, third, byte(last)}), port))
 			return locator
 		}
-		var probe net.Listener
-		if probe, err = net.Listen("tcp4", at(1).String()); err == nil {
-			return at, probe.Close()
+		if claim, err = net.Listen("tcp4", at(0).String()); err == nil { // which no node has
+			return at, claim, nil
 		}
 	}
-	return nil, fmt.Errorf("find a free loopback address: %w", err)
+	return nil, nil, fmt.Errorf("find a free loopback address: %w", err)
 }
