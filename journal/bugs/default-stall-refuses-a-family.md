@@ -17,9 +17,10 @@ These are freezes in ms, three moves a run, on four cores that other tests share
 | One Python | 91 | 151, 112, 190 | 86 | 118, 103, 130 |
 | With 150 `sleep`s | 2,556 | 3,028, 2,786, 2,860 | about 1,700 | 1,808, 1,876, 2,456 |
 | The same, run again | | 2,951, 3,295, 3,458 | | 3,036, 2,638, 2,728 |
+| The same, at a load of 70 to 160 | | 2,894, 2,653, 2,915 | | 2,454, 2,592, 2,568 |
 | With 30 forks of 170 areas each | 576 | 1,621, 2,844, 2,762 | 576 | 1,771, 1,906, 1,689 |
 
-The forecast is for hosts with CPU to spare, so the best of the crowded runs bounds it.
+The forecast is for hosts with CPU to spare, so the best of the crowded runs bounds it. On these crowded cores most such freezes were still over 2 s.
 
 **A wrong turn.** We first priced every mapping, which fits the last row better. But it would have refused 50 workers with 150 modules each, which 0.7 moves. So at most 75 count for a process, and no process costs more than before.
 Such families are still [frozen for longer than forecast](freeze-outlasts-its-forecast.md).
