@@ -10,6 +10,8 @@
 To take them always would add calls in the restored process to every small freeze, for ports that nobody lacks.
 
 **What is left.** CRIU still binds the ports of connections over loopback, of those with two descriptors, and of those that are opening or closing. Nothing frees a bound port while its socket lives.
+We tried, on a bound connection in a namespace with one ephemeral port: setting and clearing `SO_REUSEADDR` and `SO_REUSEPORT`, `IP_BIND_ADDRESS_NO_PORT`, clearing `SO_BUF_LOCK`, and binding again. After each, a `connect` to another peer still failed.
+Left to try: take those connections from CRIU too.
 
 **Test.** The script.
 `criu-binds-the-ports-of-connections-with-two-descriptors` is expected to fail.

@@ -12,4 +12,4 @@ Linux never repeats a cookie's SYN-ACK by itself, so plain networks rarely meet 
 
 **Cost.** None that can be measured: the agent already looked the connection up.
 
-**Tests.** `cut-resets-connections-that-cookies-were-opening`, and `TestARepeatedSYNACKReachesNoSocketWhoseRequestIsKept`. Both failed before.
+**Tests.** `cut-resets-connections-that-cookies-were-opening`, and `TestARepeatedSYNACKReachesNoSocketWhoseRequestIsKept`. The script failed before.

@@ -15,4 +15,6 @@
 **On starved cores the script can still fail,** with connections that fall short, and none that is wrong or reset. We played a copy that waits 40 s in place of 8, at a load of about 300.
 Seven of ten runs ended whole, within 23 s. There the client's sockets had measured round trips of 2 to 6 s, and were waiting for timers of 5 to 22 s.
 In the other three, 1, 24 and 35 connections were still behind after 40 s. Those that we looked at had a gap in each direction, had got nothing in order for 20 to 35 s, and had timed out two or three times, though acknowledgements still came.
-Why their repeats went unanswered was not established.
+The likely cause showed in six more runs, two of which fell short after 15 s. In five, the client's kernel dropped 2,700 to 17,000 segments as too old (`PAWSEstab`). The one without any ended soonest.
+A capture showed the server's data coming after one of its own later acknowledgements, with a timestamp that was 0.2 to 1.6 s older. So a copy that was delayed or repaired is refused, and the socket waits for its timer.
+Left to try: hide the timestamps of a late copy between tasks, [as a gateway does](tcp-beyond-a-gateway-sleeps.md).
