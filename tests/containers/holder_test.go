@@ -67,7 +67,7 @@ func TestEachEngineKeepsTheDeadlinesOfWaits(t *testing.T) {
 			reached, release := v.b.holdAt("mover: restored")
 			result := v.beginMove(v.id, v.b)
 			reached()
-			time.Sleep(time.Second) // The finished copy waits that long for its commit.
+			time.Sleep(5 * time.Second) // The finished copy waits that long for its commit.
 			v.check(os.WriteFile(filepath.Join(v.dir, "shared", "held"), nil, 0o644))
 			release()
 			v.check(result())

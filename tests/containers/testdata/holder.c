@@ -150,10 +150,10 @@ static int timed_waits(int first) {
 	return 1;
 }
 
-// It follows timed_waits. Once the test has made /shared/held, a freeze has lasted a second, which each wait must have counted.
+// It follows timed_waits. Once the test has made /shared/held, a freeze has lasted 5 s, which each wait must have counted.
 static int counted_freeze(int first) {
 	for (struct wait *w = waits; w->name && !access("/shared/held", F_OK); w++)
-		if (timeout_now(w) > (HOUR - 999) * 1000000L) return 0;
+		if (timeout_now(w) > (HOUR - 4999) * 1000000L) return 0;
 	return 1;
 }
 
