@@ -34,6 +34,9 @@ By Podman's source, a container that shares its pod's PID namespace should escap
 **On the target,** Podman lists the container from the start of the copy. The test of random commands found that a `podman cp` there succeeds once the stand-in has entered the restored container, late in the freeze. If the move then aborts, the file goes with that copy.
 `TestACopyOnTheTargetFailsOrIsKept` is expected to fail.
 
+An attempt kept the stand-in out of the container's files until the move's release. The copy in the freeze then failed. But one that came after the abort, before Podman had removed the ended copy, still succeeded and was lost.
+A starved stand-in would also fail copies after a move that commits, so the attempt was dropped. What is left to try is a lease on the target too, with a seal before the abort kills its copy. That seal must let the mover take back the files that it has written.
+
 **Two regressions.** The first version sealed at any cluster version. An agent that went back to 0.7 just after a drain could not remove the covered volume, so the container never moved back. An independent test of the operator's tools found that, with `going-back-after-a-drain-strands-a-sealed-volume`. For a while the seal then needed version 0.8, which [lost copies in mid-upgrade](move-in-mid-upgrade-loses-a-file-of-podman-cp.md).
 The same test found that a source which keeps a lost task's checkpoint never gave up its lease, so `podman inspect` hung (`kept-checkpoint-hangs-podman-inspect`). A freeze that lasts over a second now asks the store, and ends the lease if the task is lost.
 

@@ -28,4 +28,14 @@
 **Still open.** The probe still fails, so a readiness probe can too. The threshold stays low in a static pod, and in a pod that was made before 0.8 or while no controller answered (`stopped-agent-restarts-a-pod-that-kept-its-threshold`).
 
 For those pods nothing at admission can help: a static pod passes none, and the API server lets nobody change a running pod's probes. To fail closed while no controller runs would keep such pods from starting at all.
-What is left is to hold kubelet's kill back in `perch-runc` after an agent's pause. That was not built: kubelet has run the pod's `preStop` hook by then, and its kill looks like a deletion's. It is not a proof, since a path with no process on it remains untried.
+What is left is to hold kubelet's kill back in `perch-runc` after an agent's pause. That was not built: kubelet has run the pod's `preStop` hook by then, and its kill looks like a deletion's.
+
+**A path with no process on it was tried,** and not merged. While a pod was not moving, `perch-services` sent each liveness probe with a threshold below 3 to the IPv4 address of the pod's `eth1`.
+
+| Script | Result |
+|---|---|
+| `stopped-agent-restarts-a-pod-that-kept-its-threshold` | It held. |
+| `holds-freeze-waits-for-a-slow-probe` | It failed twice, on very crowded cores. In one run a probe timed out as the move began, and kubelet restarted the pod. In the other the mover started too late. |
+
+Those runs do not show that the attempt caused the failures. But by the code it would harm moves: a freeze waits only for probes to the pod's own address, and a connection on `eth1` makes a pod unmovable while it lasts.
+It would also fail every probe of a server that listens only on the pod's address or only for IPv6. So a fix is left to try: use `eth1` only where the listener accepts that, and let such probes end before a move's check.
