@@ -10,6 +10,6 @@
 
 **What is left.** With session affinity the port does not pick the backend, so the mark still stands for all. Such a Service is translated only in a cluster with tenants.
 
-**Cost.** Three more look-ups for a datagram that is translated by its mark. If a socket moves and its backend changes while an answer is on its way, that answer shows the backend's own address.
+**Cost.** Three more look-ups for a datagram that is translated by its mark. If a socket moves and its backend changes while an answer is on its way, that answer showed the backend's own address, until [the mark came to name the backend](moved-subscriber-hears-a-backend-for-its-service.md).
 
 **Tests.** `TestAUDPSocketTakesOnlyItsOwnBackendForTheService`, and the script.

@@ -43,11 +43,18 @@ type pairing struct {
 
 func (p pairing) key() endpoint { return endpointOf(p.backend, p.from.protocol, uint64(p.from.mark())) }
 
+// mark returns the SO_MARK of an unconnected socket that last sent to this backend, for this frontend.
+func (p pairing) mark() uint32 { return markOf(p.from.String() + " " + p.backend.String()) }
+
+func (p pairing) ownKey() endpoint { return endpointOf(p.backend, p.from.protocol, uint64(p.mark())) }
+
 type service struct{ Slots, Mark uint32 }
 
 // mark returns a frontend's SO_MARK, which every node agrees on.
-func (f frontend) mark() uint32 {
-	return markTag<<markBits | crc32.ChecksumIEEE([]byte(f.String()))%(1<<markBits-1) + 1
+func (f frontend) mark() uint32 { return markOf(f.String()) }
+
+func markOf(name string) uint32 {
+	return markTag<<markBits | crc32.ChecksumIEEE([]byte(name))%(1<<markBits-1) + 1
 }
 
 const (
@@ -59,11 +66,13 @@ const (
 // A kernel is the maps that one process fills, each by an endpoint.
 type kernel struct {
 	services *ebpf.Map // by frontend
-	backends *ebpf.Map // by frontend and a number below its service's Slots
+	backends *ebpf.Map // by frontend and a number below its service's Slots; a value's Extra is its pairing's mark
 	offered  *ebpf.Map // those same backends, by their frontend's mark
 	// These two give the frontend that a backend must seem to be. The first is by a socket's cookie, and is lost when that
 	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
 	bySocket, byMark *ebpf.Map
+	// byPairing is byMark for the marks of pairings, which also recall the backend. It has only UDP's.
+	byPairing *ebpf.Map
 	// affine has the frontends with session affinity, and byPod their last backend for the cookie of each network namespace.
 	affine frontendSet
 	byPod  *ebpf.Map
@@ -89,22 +98,23 @@ func newKernel() (*kernel, error) {
 		return m
 	}
 	return &kernel{
-		services: create(ebpf.Hash, service{}, maxEntries, unix.BPF_F_NO_PREALLOC),
-		backends: create(ebpf.Hash, endpoint{}, maxSlots, unix.BPF_F_NO_PREALLOC),
-		byMark:   byMark,
-		offered:  create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
-		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
-		affine:   frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
-		proxied:  frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
-		byPod:    create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
-		departed: departures{},
+		services:  create(ebpf.Hash, service{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		backends:  create(ebpf.Hash, endpoint{}, maxSlots, unix.BPF_F_NO_PREALLOC),
+		byMark:    byMark,
+		offered:   create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
+		bySocket:  create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
+		byPairing: create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		affine:    frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
+		proxied:   frontendSet{Map: create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC)},
+		byPod:     create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
+		departed:  departures{},
 
 		remembered: map[pairing]bool{},
 	}, failed
 }
 
 func (k *kernel) close() {
-	for _, m := range []*ebpf.Map{k.services, k.backends, k.offered, k.bySocket, k.byMark, k.affine.Map, k.byPod, k.proxied.Map} {
+	for _, m := range []*ebpf.Map{k.services, k.backends, k.offered, k.bySocket, k.byMark, k.byPairing, k.affine.Map, k.byPod, k.proxied.Map} {
 		_ = m.Close() // attached programs keep it
 	}
 }
@@ -159,13 +169,15 @@ func (k *kernel) apply(t table) (err error) {
 
 // put writes a frontend's backends, in an order that always leaves a connecting socket one.
 func (k *kernel) put(f frontend, backends []netip.AddrPort, limit int) (err error) {
+	marks := map[netip.AddrPort]uint32{}
 	for _, b := range backends {
+		marks[b] = pairing{f, b}.mark()
 		err = errors.Join(err, k.offered.Put(pairing{f, b}.key(), uint32(0)))
 		delete(k.departed, pairing{f, b})
 	}
 	slots := f.slots(backends, limit)
 	for i, b := range slots {
-		err = errors.Join(err, k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
+		err = errors.Join(err, k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, uint64(marks[b]))))
 	}
 	err = errors.Join(err, k.services.Put(endpointOf(f.AddrPort, f.protocol, 0), service{uint32(len(slots)), f.mark()}))
 	k.trim(f, backends, len(slots))
@@ -196,7 +208,7 @@ func (k *kernel) program(hook ebpf.AttachType, node uint64) asm.Instructions {
 	case ebpf.AttachCGroupInet6Connect:
 		return k.toBackend(node, nil, ask(asm.FnGetPrandomU32), nil)
 	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend, on any node
-		return k.toBackend(node, k.keepPeer(), localPort(), k.passIfBackendIsTaken())
+		return k.toBackend(node, k.keepPeer(), localPort(), slices.Concat(loadPairingMark(), k.passIfBackendIsTaken(), takePairingMark()))
 	}
 	return k.toFrontend()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
@@ -51,6 +52,7 @@ func (k *kernel) list(now listing) (err error) {
 	for p := range k.remembered {
 		if _, stays := now[p]; !stays && k.departed[p] == 0 {
 			err = errors.Join(err, k.byMark.Delete(p.key()))
+			_ = k.byPairing.Delete(p.ownKey()) // It has no pairing of TCP's.
 			delete(k.remembered, p)
 		}
 	}
@@ -58,13 +60,19 @@ func (k *kernel) list(now listing) (err error) {
 	return err
 }
 
-// remember puts a backend in byMark. It stays while its sockets are looked for, so that the next process hears of it.
+// remember puts a backend in byMark and byPairing. It stays while its sockets are looked for, so that the next process hears of it.
 func (k *kernel) remember(p pairing) error {
 	if k.remembered[p] {
 		return nil
 	}
 	k.remembered[p] = true
-	return k.byMark.Put(p.key(), endpointOf(p.from.AddrPort, p.from.protocol, 0))
+	front := endpointOf(p.from.AddrPort, p.from.protocol, 0)
+	if p.from.protocol == unix.IPPROTO_UDP {
+		if err := k.byPairing.Put(p.ownKey(), front); err != nil {
+			return err
+		}
+	}
+	return k.byMark.Put(p.key(), front)
 }
 
 // succeed notes the backends that have left since an earlier process last wrote the maps of its program.

@@ -21,13 +21,15 @@ const (
 	// and a mark.
 	named, chosen, earlier, newMark = -endpointSize, -2 * endpointSize, -3 * endpointSize, -3*endpointSize - 8
 
-	// A mark of ours is the tag, and then a frontend's hash or zero.
+	// A mark of ours is the tag, and then the hash of a frontend or a pairing, or zero.
 	markTag, markBits = 0x70, 24
 
 	// Registers that outlast calls.
 	call, count, mark, oldMark = asm.R6, asm.R7, asm.R8, asm.R9
 	// found points to a frontend in toFrontend, which sets no mark.
 	found = mark
+	// pairingMark is that of the backend which has been picked, after which count is of no more use.
+	pairingMark = count
 )
 
 type code = asm.Instructions
@@ -102,6 +104,20 @@ func (k *kernel) passIfBackendIsTaken() code {
 	)
 }
 
+func loadPairingMark() code {
+	return code{asm.LoadMem(pairingMark, asm.RFP, chosen+extraAt, asm.DWord)}
+}
+
+// takePairingMark has an unconnected socket's mark name its backend too, since nothing else would after a move. A connected
+// socket has its peer for that, and is looked for by its frontend's mark.
+func takePairingMark() code {
+	return code{
+		asm.LoadMem(asm.R0, call, atSocket, asm.DWord), asm.LoadMem(asm.R0, asm.R0, atPeerPort, asm.Half),
+		asm.JNE.Imm(asm.R0, 0, "connected"), asm.Mov.Reg(mark, pairingMark),
+		asm.Mov.Imm(asm.R0, 0).WithSymbol("connected"),
+	}
+}
+
 // toBackend is the program for a socket that connects or sends. keep may jump to "rewrite" with a backend that it has chosen.
 // Otherwise pick leaves in R0 the number that chooses the backend, and check may then jump to "pass".
 func (k *kernel) toBackend(node uint64, keep, pick, check code) code {
@@ -148,6 +164,8 @@ func (k *kernel) toBackend(node uint64, keep, pick, check code) code {
 		ask(asm.FnGetSocketCookie), onMap(asm.FnMapDeleteElem, k.bySocket, named),
 		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byMark, named),
 		code{asm.Mov.Imm(mark, markTag<<markBits), asm.JNE.Imm(asm.R0, 0, "mark")},
+		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byPairing, named),
+		code{asm.JNE.Imm(asm.R0, 0, "mark")},
 		pass(),
 
 		label("refuse", code{asm.Mov.Imm(asm.R1, -int32(unix.ECONNREFUSED)), asm.FnSetRetval.Call(), asm.Mov.Imm(asm.R0, 0), asm.Return()}),
@@ -161,6 +179,8 @@ func (k *kernel) toFrontend() code {
 		code{asm.JEq.Imm(oldMark, 0, "pass")},
 		ask(asm.FnGetSocketCookie), onMap(asm.FnMapLookupElem, k.bySocket, named),
 		code{asm.Mov.Reg(found, asm.R0), asm.JNE.Imm(found, 0, "translate")},
+		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byPairing, named),
+		code{asm.Mov.Reg(found, asm.R0), asm.JNE.Imm(found, 0, "translate")},
 		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byMark, named),
 		code{asm.JEq.Imm(asm.R0, 0, "pass"), asm.Mov.Reg(found, asm.R0)},
 		k.passUnlessItsBackend(),
@@ -171,6 +191,7 @@ func (k *kernel) toFrontend() code {
 
 // passUnlessItsBackend leaves the sender's address alone unless the socket would send to that backend of the found frontend.
 // The others write to it on their own account, as the members of a gossip do, and its answers must go back to them.
+// That is a guess, for a socket whose mark names no backend, as none does that a node of 0.7 has set.
 func (k *kernel) passUnlessItsBackend() code {
 	c := slices.Concat(
 		code{asm.LoadMem(asm.R0, call, atSocket, asm.DWord), asm.LoadMem(asm.R0, asm.R0, atPeerPort, asm.Half)},

@@ -146,6 +146,26 @@ func TestAUDPSocketTakesOnlyItsOwnBackendForTheService(t *testing.T) {
 		}
 		start() // which knows nothing of the sockets
 	}
+
+	all := backends
+	backends = all[:1]
+	start()
+	var subscribers []*net.UDPConn
+	for range 20 {
+		subscriber := must(net.ListenUDP("udp6", nil))
+		must(subscriber.WriteToUDPAddrPort([]byte{1}, f.AddrPort))
+		subscribers = append(subscribers, subscriber)
+		<-heard
+	}
+	for _, backends = range [][]netip.AddrPort{all, all[1:]} { // The Service has grown, or the new node offers other backends.
+		start()
+		for _, subscriber := range subscribers {
+			must(servers[0].WriteToUDP([]byte{1}, &net.UDPAddr{IP: net.IPv6loopback, Port: subscriber.LocalAddr().(*net.UDPAddr).Port}))
+			if _, from, err := subscriber.ReadFromUDPAddrPort(make([]byte, 1)); from != f.AddrPort {
+				t.Errorf("among the backends %v, a subscriber's seems to be %v: %v", backends, from, err)
+			}
+		}
+	}
 }
 
 func TestASocketsSecondFrontendForOneBackendIsLeftToKubeProxy(t *testing.T) {
