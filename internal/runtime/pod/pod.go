@@ -55,6 +55,8 @@ type Arrival struct {
 	Excused map[string][][]string `json:"excused,omitempty"`
 	// Unready names the containers whose readiness probes fail instead, so that kubelet's first pass is a real one.
 	Unready []string `json:"unready,omitempty"`
+	// SameSubPaths has each container's mounts of parts of projected volumes that must read as the pod's do.
+	SameSubPaths map[string][]string `json:"sameSubPaths,omitempty"`
 }
 
 // ParseArrival reads an annotation.

@@ -238,7 +238,7 @@ func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
 }
 
 func arrivalOf(p *corev1.Pod, id addr.ID) pod.Arrival {
-	a := pod.Arrival{Task: id, Excused: map[string][][]string{}}
+	a := pod.Arrival{Task: id, Excused: map[string][][]string{}, SameSubPaths: sameSubPaths(p)}
 	for _, c := range p.Spec.InitContainers {
 		if c.RestartPolicy == nil || *c.RestartPolicy != corev1.ContainerRestartPolicyAlways {
 			a.Finished = append(a.Finished, c.Name)

@@ -3,6 +3,7 @@ package kubelet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -48,6 +49,10 @@ func (Engine) Import(_ context.Context, n *transit.Note, records []byte, _ func(
 	if err := plantVersions(pod.Machine, n, all[ofPod].Versions); err != nil {
 		return err
 	}
+	arrival, err := pod.Machine.Expected(n.Attached)
+	if arrival == nil {
+		return errors.Join(errNoTwin, err)
+	}
 	return eachContainer(n, func(c transit.Container, r *wrapper.Record) error {
 		theirs, sent := all[c.Name]
 		if !sent {
@@ -56,7 +61,7 @@ func (Engine) Import(_ context.Context, n *transit.Note, records []byte, _ func(
 		if err := checkSubPaths(c.Name, theirs.SubPaths, c.SubPaths); err != nil {
 			return err
 		}
-		if err := checkSubPaths(c.Name, theirs.OtherSubPaths, c.SubPaths); err != nil {
+		if err := checkSubPaths(c.Name, withoutTwinsOwn(theirs.OtherSubPaths, arrival.SameSubPaths[c.Name]), c.SubPaths); err != nil {
 			return err
 		}
 		return pod.Bundle(r.Dir()).SetEnvironment(theirs.Env)

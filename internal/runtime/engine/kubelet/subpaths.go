@@ -26,6 +26,10 @@ import (
 // uncopied begins the note of a subPath whose volume is no emptyDir. No volume's name has that character.
 const uncopied = "~"
 
+// ofProjected begins the note of a subPath of a projected volume. That may be a token, which has to be the twin's own, and only
+// the controller can tell.
+const ofProjected = uncopied + "projected "
+
 func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) error {
 	var file unix.Stat_t
 	if err := unix.Stat(m.Source, &file); err != nil {
@@ -52,6 +56,9 @@ func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) 
 	case slices.Contains(apiPlugins, plugin):
 		v.pinned = append(v.pinned, dir)
 		shows, err = digestOf(m.Source)
+	case plugin == projected:
+		shows, err = digestOf(m.Source)
+		shows = ofProjected + shows
 	case slices.Contains(nodePlugins, plugin) || !runc.IsReadOnly(m): // The first are the twin's own, and the second are proved shared.
 	case strings.HasPrefix(bound.FSType, "nfs"): // whose mounts all have the root "/", but whose server numbers the files
 		shows = fmt.Sprint(uncopied, "inode ", file.Ino)
@@ -163,6 +170,15 @@ func splitSubPaths(all map[string]string) (ofEmptyDirs, others map[string]string
 	maps.DeleteFunc(ofEmptyDirs, func(_, shows string) bool { return strings.HasPrefix(shows, uncopied) })
 	maps.DeleteFunc(others, func(_, shows string) bool { return !strings.HasPrefix(shows, uncopied) })
 	return ofEmptyDirs, others
+}
+
+// withoutTwinsOwn leaves out the subPaths of projected volumes, but for those at some destinations.
+func withoutTwinsOwn(all map[string]string, kept []string) map[string]string {
+	all = maps.Clone(all)
+	maps.DeleteFunc(all, func(at, shows string) bool {
+		return strings.HasPrefix(shows, ofProjected) && !slices.Contains(kept, filepath.Clean(at))
+	})
+	return all
 }
 
 // checkSubPaths fails unless a container would see the same files in its twin.

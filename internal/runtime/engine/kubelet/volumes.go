@@ -15,7 +15,7 @@ import (
 
 // kubelet keeps a volume at POD/volumes/PLUGIN/NAME, and binds a subPath of it at POD/volume-subpaths/NAME/CONTAINER/N.
 
-const emptyDir, csi = "kubernetes.io~empty-dir", "kubernetes.io~csi"
+const emptyDir, csi, projected = "kubernetes.io~empty-dir", "kubernetes.io~csi", "kubernetes.io~projected"
 
 var (
 	// A twin has its own ConfigMaps and Secrets, but in directories that are named by the time. They are copied so that
@@ -23,7 +23,7 @@ var (
 	apiPlugins    = []string{"kubernetes.io~configmap", "kubernetes.io~secret"}
 	copiedPlugins = append([]string{emptyDir}, apiPlugins...)
 	// These speak of the pod's record, as a token does, and so must be the twin's. See versions.go.
-	nodePlugins = []string{"kubernetes.io~projected", "kubernetes.io~downward-api"}
+	nodePlugins = []string{projected, "kubernetes.io~downward-api"}
 )
 
 // volumes are one pod's.

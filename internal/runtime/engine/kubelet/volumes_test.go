@@ -101,6 +101,22 @@ func TestASubPathIsToldFromAnotherVolumeOfItsName(t *testing.T) {
 	}
 }
 
+func TestAProjectedSubPathIsComparedOnlyIfTheControllerNamesIt(t *testing.T) {
+	holding := func(content string) map[string]string {
+		c, _ := sortSubPathOf(t, []string{projected}, 1, "/pods/uid/volumes/"+projected+"/v/..then/key", "ro", content)
+		return c.SubPaths
+	}
+	ofEmptyDirs, sent := splitSubPaths(holding("first"))
+	if err := checkSubPaths("c", withoutTwinsOwn(sent, nil), holding("second")); err != nil || len(ofEmptyDirs) > 0 {
+		t.Errorf("a token: %v, and 0.7 is sent %v", err, ofEmptyDirs)
+	}
+	for content, same := range map[string]bool{"first": true, "second": false} {
+		if err := checkSubPaths("c", withoutTwinsOwn(sent, []string{"/at"}), holding(content)); same != (err == nil) {
+			t.Errorf("a twin that reads %q: %v", content, err)
+		}
+	}
+}
+
 func TestATwinMustReadTheSameThroughAReadOnlySubPath(t *testing.T) {
 	ofClaim := func(root string) map[string]string {
 		c, _ := sortSubPathOf(t, nil, 2, root, "ro", "")
