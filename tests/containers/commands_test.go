@@ -82,6 +82,30 @@ func TestACommandInTheFreezeFailsIfTheContainerLeaves(t *testing.T) {
 	from.restartsWell()
 }
 
+func TestAnOpenConfigurationIsNoCopyAndLetsNoCopyThrough(t *testing.T) {
+	s := newPodmanSite(t, withKillableMovers)
+	id := s.a.podmanRun()
+	sh := s.dial(id, 7)
+	const service = "unix:///run/podman.sock"
+	s.a.spawn("service.log", "podman", "system", "service", "--time", "0", service)
+	s.a.prints("web", "podman", "--url", service, "inspect", "web")
+	// The service leaves that file open only until its next garbage collection.
+	s.a.spawn("holder.log", "sh", "-c", `exec <"$0"; : >/run/held; exec sleep 9999`, s.a.inspect("web", "{{.OCIConfigPath}}"))
+	s.a.prints("held", "ls", "/run")
+	restored, release := s.b.holdAt("target: completed")
+	moved := s.beginMove(id, s.b)
+	restored()
+	answer := s.a.begin("podman", "--url", service, "cp", "/etc/containers/policy.json", "web:/tmp/late")
+	s.a.awaitHeld(answer)
+	release()
+	s.check(moved())
+	if <-answer == nil {
+		t.Fatal("podman cp succeeded for the copy that was thrown away")
+	}
+	sh.tally()
+	s.a.awaitEmpty()
+}
+
 func TestACommandInTheFreezeTakesEffectIfTheContainerStays(t *testing.T) {
 	s := newPodmanSite(t, withKillableMovers)
 	id := s.a.podmanRun("--health-cmd", "true", "--health-interval", "disable", "--health-timeout", "1h", "--health-retries", "1", "--health-on-failure", "kill")

@@ -242,7 +242,7 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 		n.Namespace = earlier.Namespace
 	}
 	n.MaySeal = n.Engine() == transit.Podman
-	n.MayGoBack = n.MaySeal && version.Number(t.Version) < version.V8
+	n.MayGoBack = mayGoBack(n, version.Number(t.Version))
 	spareAll(n, true)
 	if err := m.notes.Save(n); err != nil {
 		return p, err
@@ -252,6 +252,10 @@ func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[
 	}
 	records, err := m.engine(n.Engine(), turn).Export(ctx, n)
 	return parcel[any]{n, records}, err
+}
+
+func mayGoBack(n *transit.Note, cluster version.Number) bool {
+	return n.Engine() == transit.Podman && cluster < version.V8
 }
 
 // Checkpoint implements mover.Mover.
@@ -364,7 +368,8 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 	}
 	m.own(n, t)
 	n.Stage, n.Pod, n.Namespace = transit.Arriving, "", ""
-	for i, c := range n.Containers { // the rest is the target's to say
+	n.MayGoBack = mayGoBack(n, version.FromContext(ctx)) // which a source of release 0.7 does not say
+	for i, c := range n.Containers {                     // the rest is the target's to say
 		n.Containers[i] = transit.Container{Ref: c.Ref, Pause: c.Pause, Name: c.Name}
 	}
 	if err := engine.Prepare(ctx, n, p.Records); err != nil {

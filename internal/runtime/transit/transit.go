@@ -127,7 +127,7 @@ type Note struct {
 	StopTimeout time.Duration `json:"stopTimeout,omitempty"`
 	// MaySeal says that a leaving copy's files may be made read-only.
 	MaySeal bool `json:"maySeal,omitempty"`
-	// MayGoBack says that the next agent may be of release 0.7, which makes no files writable again.
+	// MayGoBack says that Podman's containers may yet meet release 0.7, which makes no files writable again, and knows no nocopy.
 	MayGoBack bool `json:"mayGoBack,omitempty"`
 
 	// Containers has the one that the network plugin is called for first.

@@ -1,6 +1,6 @@
 # Sourced after apart.sh by the scripts that need Podman 5 with netavark. PODMAN5 names the directory that this fills:
 #   micromamba create -p DIR -c conda-forge podman netavark
-[ -x "${PODMAN5:-}/lib/podman/netavark" ] || die "PODMAN5 must name a directory with conda-forge's podman and netavark"
+[ -n "${PODMAN5:-}" ] && [ -x "$PODMAN5/lib/podman/netavark" ] || die "PODMAN5 must name a directory with conda-forge's podman and netavark"
 mount --bind "$PODMAN5" /mnt || die "a place for Podman" # since each machine has its own /tmp
 export CONTAINERS_CONF=/etc/containers/containers.conf PODMAN_IGNORE_CGROUPSV1_WARNING=1
 mkdir podman5; ln -s "$PODMAN5/bin/podman" podman5; PATH=$T/podman5:$PATH

@@ -157,7 +157,7 @@ func (r *Receiver) clearExtra(p *place, s spot) error {
 			return nil
 		}
 	}
-	if _, left := r.left[s.path]; isMoves(s.name) || isNobodys(p, s) && !left {
+	if _, left := r.left[s.path]; s.isNoTasks() || isNobodys(p, s) && !left {
 		return nil
 	}
 	return r.clear(p, s)
@@ -447,7 +447,7 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 		return nil, err
 	}
 	inhabited := s.each(func(child spot) error {
-		if isMoves(child.name) || isNobodys(p, child) || r.arrived[child.path] != nil && r.arrived[child.path].made {
+		if child.isNoTasks() || isNobodys(p, child) || r.arrived[child.path] != nil && r.arrived[child.path].made {
 			return nil
 		}
 		return errFound

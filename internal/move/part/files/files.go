@@ -115,6 +115,14 @@ func isMoves(name string) bool {
 	return strings.HasPrefix(name, movePrefix) && movesName.MatchString(name)
 }
 
+// machinesState has what Podman and Perch keep in /dev/shm, which many containers mount.
+var machinesState = []string{"/dev/shm/libpod_lock", "/dev/shm/libpod_rootless_lock_*", "/dev/shm/perch-[0-9]*"}
+
+// isNoTasks reports whether a name among the machine's files is neither sent nor in a task's way, since each machine has its own.
+func (s spot) isNoTasks() bool {
+	return isMoves(s.name) || strings.HasPrefix(s.path, "/dev/shm/") && matchesAny(machinesState, s.path)
+}
+
 // below returns the rest of a clean path that is dir or lies in it.
 func below(path, dir string) (rest string, ok bool) {
 	if path == dir {

@@ -504,7 +504,11 @@ func differs(path string) error {
 func inTheWay(path string) error { return occupied(path) }
 
 func occupied(path string) *Obstacle {
-	return obstacle(remedyClear, "the target has another %s, which is not the task's", path)
+	remedy := remedyClear
+	if within(path, "/dev/shm") { // A program on the target may be using it as its memory.
+		remedy = "give the task a /dev/shm of its own, or choose another host"
+	}
+	return obstacle(remedy, "the target has another %s, which is not the task's", path)
 }
 
 func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

@@ -240,7 +240,7 @@ func (w *walk) visit(s spot, rel string, layered bool) error {
 }
 
 func (w *walk) descend(child spot, dir string, layered bool) error {
-	if isMoves(child.name) && !w.flags.has(flagPrivate) {
+	if child.isNoTasks() && !w.flags.has(flagPrivate) {
 		return nil
 	}
 	if err := w.visit(child, filepath.Join(dir, child.name), layered); !displaced(err) {

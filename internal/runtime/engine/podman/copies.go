@@ -2,6 +2,7 @@ package podman
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -47,13 +48,17 @@ func HoldCopies(ctx context.Context, n *transit.Note) (io.Closer, error) {
 			return held, nil
 		}
 		_ = held.Close() // A copy that was found may be waiting for a lease.
-		if !errors.Is(err, errCopying) || !wait.For(ctx, copiesPoll) {
+		passing := errors.Is(err, errCopying) || errors.Is(err, errRewriting)
+		if !passing || !wait.For(ctx, copiesPoll) {
 			return nil, err
 		}
 	}
 }
 
-var errCopying = errors.New("`podman cp` is still copying files to or from the container")
+var (
+	errCopying   = errors.New("`podman cp` is still copying files to or from the container")
+	errRewriting = errors.New("the container's configuration is still being written")
+)
 
 func tryHoldCopies(n *transit.Note) (held leases, err error) {
 	var namespaces []string
@@ -62,18 +67,11 @@ func tryHoldCopies(n *transit.Note) (held leases, err error) {
 		if err != nil {
 			return held, err
 		}
-		config, err := os.Open(filepath.Join(record.Bundle, runc.ConfigName))
+		config, err := leaseConfig(filepath.Join(record.Bundle, runc.ConfigName))
 		if err != nil {
 			return held, err
 		}
 		held = append(held, config)
-		_, err = unix.FcntlInt(config.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-		if errors.Is(err, unix.EAGAIN) { // Podman is reading it.
-			return held, errCopying
-		}
-		if err != nil && !errors.Is(err, unix.EINVAL) { // which says that the machine has switched leases off
-			return held, fmt.Errorf("take a lease on %s: %w", config.Name(), err)
-		}
 		namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", record.Root()))
 		if err != nil {
 			return held, fmt.Errorf("container %s no longer runs: %w", id, err)
@@ -81,6 +79,70 @@ func tryHoldCopies(n *transit.Note) (held leases, err error) {
 		namespaces = append(namespaces, namespace)
 	}
 	return held, checkNoCopy(namespaces)
+}
+
+// leaseConfig keeps others from opening a bundle's configuration until the result is closed.
+//
+// No lease is granted on a file that another has open, and Podman's service leaves this one open after any inspection. So such
+// a file is replaced by an equal one. A `podman cp` that has the old file has opened the namespace first, so checkNoCopy finds it.
+func leaseConfig(path string) (*os.File, error) {
+	config, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	err = takeLease(config)
+	if err == nil {
+		return config, nil
+	}
+	defer func() { _ = config.Close() }()
+	if !errors.Is(err, unix.EAGAIN) {
+		return nil, err
+	}
+	fresh, err := os.CreateTemp(filepath.Dir(path), runc.ConfigName+".")
+	if err != nil {
+		return nil, err
+	}
+	if err := replaceLeased(config, fresh); err != nil {
+		return nil, errors.Join(err, fresh.Close(), os.Remove(fresh.Name()))
+	}
+	return fresh, nil
+}
+
+func takeLease(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	if err == nil || errors.Is(err, unix.EINVAL) { // which says that the machine has switched leases off
+		return nil
+	}
+	return fmt.Errorf("take a lease on %s: %w", file.Name(), err)
+}
+
+// replaceLeased gives a new file a configuration's contents, a lease, and then its name.
+func replaceLeased(config, fresh *os.File) error {
+	old, err := config.Stat()
+	if err != nil {
+		return err
+	}
+	text, err := io.ReadAll(config)
+	if err != nil {
+		return err
+	}
+	if _, err := fresh.Write(text); err != nil {
+		return err
+	}
+	if err := fresh.Chmod(old.Mode()); err != nil {
+		return err
+	}
+	if err := takeLease(fresh); err != nil {
+		return err
+	}
+	now, err := os.Stat(config.Name())
+	if err != nil {
+		return err
+	}
+	if !json.Valid(text) || !os.SameFile(old, now) {
+		return errRewriting
+	}
+	return os.Rename(fresh.Name(), config.Name())
 }
 
 // checkNoCopy fails if a Podman has one of some mount namespaces open.

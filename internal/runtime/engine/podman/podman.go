@@ -88,6 +88,7 @@ type container struct {
 	Image, ImageName string
 	Rootfs           string // unless it has an image
 	StaticDir        string // its bundle
+	ResolvConfPath   string // which is among the files that Podman keeps until a reboot
 	Path             string
 	Args             []string
 	IsInfra          bool
@@ -375,6 +376,18 @@ func (e Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
 
 // Remove implements engine.Engine.
 func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
+	err := e.removeContainers(ctx, n)
+	// Podman's settings can put its own files in any directory, so a seal may be what fails it. Only its message tells.
+	if err == nil || strings.Contains(strings.ToLower(err.Error()), unix.EROFS.Error()) {
+		err = errors.Join(err, Unseal(n))
+	}
+	if err != nil {
+		return err
+	}
+	return e.removeVolumes(ctx, n)
+}
+
+func (e Engine) removeContainers(ctx context.Context, n *transit.Note) error {
 	if err := e.removeLatecomers(ctx, n); err != nil {
 		return err
 	}
@@ -387,14 +400,9 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 		}
 	}
 	if n.Containers[0].Pause {
-		if err := e.removePod(ctx, n); err != nil {
-			return err
-		}
+		return e.removePod(ctx, n)
 	}
-	if err := Unseal(n); err != nil {
-		return err
-	}
-	return e.removeVolumes(ctx, n)
+	return nil
 }
 
 // removeLatecomers removes the containers that were made to join the task in mid-move. They were never let run, and now

@@ -82,7 +82,15 @@ func TestOnlyDependentsThatNeverRanGoWithATask(t *testing.T) {
 func TestASharedVolumeIsNotFilledFromTheImageAgain(t *testing.T) {
 	dump := map[string]json.RawMessage{"namedVolumes": []byte(`[{"volumeName": "own"}, {"volumeName": "spool", "options": ["copy", "rw"]}]`)}
 	const want = `{"namedVolumes":[{"volumeName":"own"},{"options":["rw","nocopy"],"volumeName":"spool"}]}`
-	if got, err := markVolumes(dump, records{Shared: []string{"spool"}}); string(got) != want {
+	if got, err := markVolumes(&transit.Note{}, dump, records{Shared: []string{"spool"}}); string(got) != want {
+		t.Errorf("the record is %s: %v", got, err)
+	}
+}
+
+func TestASharedVolumeGetsNoOptionThatTheLastReleaseWouldPassOn(t *testing.T) {
+	const record = `[{"options":["rw"],"volumeName":"spool"}]`
+	got, err := markVolumes(&transit.Note{MayGoBack: true}, map[string]json.RawMessage{"namedVolumes": []byte(record)}, records{Shared: []string{"spool"}})
+	if string(got) != `{"namedVolumes":`+record+`}` {
 		t.Errorf("the record is %s: %v", got, err)
 	}
 }

@@ -259,7 +259,10 @@ func (e Engine) Import(ctx context.Context, n *transit.Note, text []byte, save f
 			return fmt.Errorf("create container %s: %w", c.Name, err)
 		}
 	}
-	return errors.Join(save(), e.useVolumesOnce(ctx, n, r))
+	if err := errors.Join(save(), e.useVolumesOnce(ctx, n, r)); err != nil {
+		return err
+	}
+	return e.loadProfiles(ctx, n, r, loadedProfiles)
 }
 
 // create makes one container, and starts its stand-in. What the note says of its files is then this machine's own word.
@@ -268,7 +271,10 @@ func (e Engine) create(ctx context.Context, n *transit.Note, c record, r records
 	if err := cmp.Or(json.Unmarshal(c.Config, config), runc.CheckConfig(config)); err != nil {
 		return err
 	}
-	archive, err := c.checkpoint(r)
+	if err := c.makePidFileDirs(n); err != nil {
+		return err
+	}
+	archive, err := c.checkpoint(n, r)
 	if err != nil {
 		return err
 	}
@@ -328,14 +334,14 @@ func (c container) checkPaths(n *transit.Note, bundle string, config *specs.Spec
 }
 
 // checkpoint returns an archive in memory, with the record and no more.
-func (c record) checkpoint(r records) (*os.File, error) {
+func (c record) checkpoint(n *transit.Note, r records) (*os.File, error) {
 	var dump map[string]json.RawMessage
 	if err := json.Unmarshal(c.Dump, &dump); err != nil {
 		return nil, err
 	} else if string(dump["id"]) != `"`+c.ID+`"` { // no note would keep it from starting
 		return nil, errors.New("its record is another's")
 	}
-	config, err := markVolumes(dump, r)
+	config, err := markVolumes(n, dump, r)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,22 @@ import (
 // A volume with a device is treated as such a directory. Podman would take a cover for its own mount of the device, and
 // unmount the wrong one. So that mount is itself made read-only, as a layer's is.
 
+// machinePaths are written by Podman, Perch or any of the machine's programs. A cover of one, or of a directory above it, would
+// fail those, and could keep Podman from the very removal that ends the cover.
+var machinePaths = []string{
+	"/dev/shm/libpod_lock", "/etc", "/run/libpod", "/run/lock", "/run/netns", "/run/runc", "/tmp", "/var/lib/cni", "/var/log", "/var/tmp",
+	transit.Machine.Disk, transit.Machine.Memory,
+}
+
+// neededPaths returns machinePaths and those that depend on the machine's settings, without symbolic links.
+func (c container) neededPaths(n *transit.Note) []string {
+	paths := slices.Concat(machinePaths, []string{c.StaticDir, c.ResolvConfPath, n.Machine, files.LedgersLink(n.Machine)})
+	for i, path := range paths {
+		paths[i] = resolve(path)
+	}
+	return paths
+}
+
 // noteWritable lists the paths that a seal may make read-only, apart from the task's own volumes.
 func (c container) noteWritable(n *transit.Note, noted *transit.Container) error {
 	mayWrite := func(m mount) bool {
@@ -31,6 +47,12 @@ func (c container) noteWritable(n *transit.Note, noted *transit.Container) error
 		return isHosts && m.RW && unix.Statfs(m.Source, &system) == nil && system.Flags&unix.ST_RDONLY == 0
 	}
 	listMounts := sync.OnceValues(func() ([]*mountinfo.Info, error) { return mountinfo.GetMounts(nil) })
+	noteBind := func(path string) {
+		holds := func(needed string) bool { return needed == path || isBelow(needed, path) }
+		if !slices.ContainsFunc(c.neededPaths(n), holds) {
+			noted.WritableBinds = append(noted.WritableBinds, path)
+		}
+	}
 	for _, m := range c.Mounts {
 		if !mayWrite(m) {
 			continue
@@ -43,11 +65,11 @@ func (c container) noteWritable(n *transit.Note, noted *transit.Container) error
 		if m.Type == "volume" && (storage{mounts: mounts}).mountAt(source) != nil {
 			noted.WritableDevices = append(noted.WritableDevices, source)
 		} else {
-			noted.WritableBinds = append(noted.WritableBinds, source)
+			noteBind(source)
 		}
 		for _, below := range mountsBelow(mounts, source) {
 			if !isReadOnly(below) && !files.IsKernelType(below.FSType) {
-				noted.WritableBinds = append(noted.WritableBinds, below.Mountpoint)
+				noteBind(below.Mountpoint)
 			}
 		}
 	}

@@ -154,7 +154,7 @@ func (e Engine) createVolume(ctx context.Context, v volume, token string) error 
 	return e.do(ctx, append(args, v.Name)...)
 }
 
-// firstUser names the container of useVolumesOnce.
+// firstUser names the container of runNothing.
 func firstUser(n *transit.Note) string { return n.Token + "-volumes" }
 
 // useVolumesOnce has Podman set the new volumes' owners and modes before their files arrive. It does that at a volume's
@@ -198,15 +198,21 @@ func (e Engine) ownerOf(ctx context.Context, name string) (string, error) {
 
 // failToStart has a container with no program be the first user of some volumes, which Podman gives to its user.
 func (e Engine) failToStart(ctx context.Context, n *transit.Note, image image, user string, volumes []string) error {
-	const cannotRun, notFound = 126, 127
 	if len(volumes) == 0 {
 		return nil
 	}
-	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--user=" + user, "--entrypoint=/proc/perch-runc/none"}
+	flags := []string{"--user=" + user}
 	for i, name := range volumes {
-		args = append(args, fmt.Sprintf("--volume=%s:/perch-volume-%d", name, i))
+		flags = append(flags, fmt.Sprintf("--volume=%s:/perch-volume-%d", name, i))
 	}
-	err := e.do(ctx, append(args, "--", image.ID)...)
+	return e.runNothing(ctx, n, image, flags...)
+}
+
+// runNothing has Podman prepare the start of a container with no program, and then remove that container.
+func (e Engine) runNothing(ctx context.Context, n *transit.Note, image image, flags ...string) error {
+	const cannotRun, notFound = 126, 127
+	args := []string{"run", "--name", firstUser(n), "--network=none", "--pull=never", "--image-volume=ignore", "--no-healthcheck", "--entrypoint=/proc/perch-runc/none"}
+	err := e.do(ctx, slices.Concat(args, flags, []string{"--", image.ID})...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && (exit.ExitCode() == notFound || exit.ExitCode() == cannotRun) {
 		err = nil
 	}
@@ -215,7 +221,8 @@ func (e Engine) failToStart(ctx context.Context, n *transit.Note, image image, u
 
 // markVolumes returns a container's record with its anonymous volumes marked, since they have names by now. It marks the shared
 // ones nocopy: this machine's Podman may never have used them, and would fill one that the task has emptied from the image.
-func markVolumes(dump map[string]json.RawMessage, r records) (_ []byte, err error) {
+// It leaves that out while the container may yet meet a perch-runc of release 0.7, which would hand the option to runc.
+func markVolumes(n *transit.Note, dump map[string]json.RawMessage, r records) (_ []byte, err error) {
 	const key = "namedVolumes"
 	var mounts []map[string]any
 	if dump[key] == nil {
@@ -228,7 +235,7 @@ func markVolumes(dump map[string]json.RawMessage, r records) (_ []byte, err erro
 		if slices.ContainsFunc(r.Volumes, func(v volume) bool { return v.Anonymous && v.Name == name }) {
 			m["setAnonymous"] = true
 		}
-		if slices.Contains(r.Shared, name) {
+		if slices.Contains(r.Shared, name) && !n.MayGoBack {
 			options, _ := m["options"].([]any) // It may have none.
 			options = slices.DeleteFunc(options, func(option any) bool { return option == "copy" || option == "nocopy" })
 			m["options"] = append(options, "nocopy")
