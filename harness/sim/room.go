@@ -31,6 +31,8 @@ type sizes struct {
 	askedCold bool            // some drain has
 	askedLong bool            // some caller has allowed a stall of over the default
 	inlets    []inlet         // nil if hosts have no conduits
+	// preparation, unless nil, gives how long a target takes to prepare for a task, and whether it then fails.
+	preparation func(*hostNode) (time.Duration, error)
 }
 
 func (w *world) randomSizes() {
@@ -96,6 +98,16 @@ func (g countingGuest) Restore(ctx context.Context, now time.Time, state agent.S
 		w.cold[copyOn{g.port.ID(), g.host}] = g.port.Cold()
 	}
 	g.Guest.Restore(ctx, now, state, done)
+}
+
+// PrepareIn takes as long as a script says, as a container's runtime might.
+func (g countingGuest) PrepareIn(ctx context.Context, now time.Time, preface agent.StateReader, done agent.Done) {
+	if g.host.w.preparation == nil {
+		g.Guest.PrepareIn(ctx, now, preface, done)
+		return
+	}
+	took, err := g.host.w.preparation(g.host)
+	g.host.after(took, func(now time.Time) { done(now, err) })
 }
 
 // Freeze checks a move against what its task allows.

@@ -10,6 +10,6 @@
 
 **A wrong guess.** Only the second cause was seen at first, and its fix changed nothing.
 
-**Cost.** If all targets need over three quarters of the time that a deadline leaves for a live move, the task goes cold, though it might just have made it.
+**Cost.** If all targets need over three quarters of the time that a deadline leaves for a live move, the task goes cold, though it might just have made it. [A later fix](deadline-leaves-slow-targets-that-had-time.md) narrows that.
 
 **Test.** The script.

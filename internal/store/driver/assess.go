@@ -37,6 +37,7 @@ const (
 type survey struct {
 	assessed      map[addr.ID]*assessed
 	obstacles     map[addr.ID]obstacleDoubt
+	hungMoves     map[addr.ID]hungMove
 	unanswered    int
 	surveyEnds    time.Time
 	inOrder       bool   // the plan gives some task an order, or some task is large
@@ -88,7 +89,7 @@ func (r *drainer) ask(now time.Time, c awaitedCheck, s *source) {
 		r.unanswered--
 		s.lookahead.underWay--
 		if !r.ended {
-			a.hurried = r.outOfTime(now, s, a)
+			a.hurried = r.outOfTime(now, s, task, a)
 			r.offer(task)
 			r.lookAhead(now, s)
 			r.queue.Kick(now)
@@ -138,6 +139,9 @@ func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host, bes
 	op := &state.Evict{Drain: r.drain.Key(), Task: t.Task, Cold: r.goesCold(t, a)}
 	if op.Cold && !r.confirmCold(now, t, a, op) {
 		return nil
+	}
+	if op.Cold && !t.Cold {
+		r.noteLiveFailures(t)
 	}
 	t = t.For(op.Cold)
 	if on.HeldGroup(t.Task) != "" || t.NoTarget {
@@ -189,8 +193,8 @@ func (r *drainer) timeLeft(now time.Time) time.Duration {
 	return r.drain.Deadline - r.m.Since(r.drain.Begun) - now.Sub(r.stamped)
 }
 
-func (r *drainer) outOfTime(now time.Time, s *source, a *assessed) bool {
-	left, copyTime := r.timeLeft(now), s.copyTime
+func (r *drainer) outOfTime(now time.Time, s *source, task addr.ID, a *assessed) bool {
+	left, copyTime := r.timeLeft(now)+r.hungMoves[task].overrun, s.copyTime
 	if copyTime/2 > left && !a.hurried { // Either the speed misleads, or going cold now would save nothing.
 		copyTime = s.leastCopyTime
 	}
@@ -259,7 +263,7 @@ func (r *drainer) keepDeadline(now time.Time) {
 		}
 		s.Hurried = false
 		for _, task := range tasks {
-			if a := r.known(task); r.outOfTime(now, s, a) {
+			if a := r.known(task); r.outOfTime(now, s, task, a) {
 				r.hurry(s, task, a)
 			} else if a.hurried { // the deadline was put off
 				a.hurried = false
@@ -284,8 +288,25 @@ func (r *drainer) cancelArrivals(now time.Time, h *state.Host) {
 	}
 }
 
+// mayReplace reports whether the deadline may take a move back, in order to begin a cold or a live one. It may take a
+// scheduler's too, but only if this drain could then move the task itself.
+func (r *drainer) mayReplace(mv *state.Move, cold bool) bool {
+	if mv.Drain == r.drain.Key() {
+		return true
+	}
+	t, a, from := r.drain.Task(mv.Task.ID).For(cold), r.known(mv.Task.ID), r.m.Host(mv.From)
+	if from.MovedBy() != r.drain || !r.m.Covers(r.drain, t) || t.Unmovable || from.HeldGroup(t.Task) != "" || a.at.IsZero() || a.Scheduled {
+		return false
+	}
+	to, refusal := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool {
+		room := r.roomOf(h)
+		return h.ID == mv.To || room == nil || room.free.Holds(a.AtTarget(cold))
+	}, nil)
+	return to != nil || refusal.Reason == state.Overloaded
+}
+
 func (r *drainer) hurry(s *source, task addr.ID, a *assessed) {
-	if mv := r.m.MoveOf(task); mv != nil && mv.Drain == r.drain.Key() && !mv.Cold() {
+	if mv := r.m.MoveOf(task); mv != nil && !mv.Cold() && r.mayReplace(mv, true) {
 		if s.copyTime <= r.timeLeft(r.now) { // At a lower speed the same target is sure to be too late, and another may not be.
 			r.noteFlow(mv)
 		}

@@ -311,3 +311,59 @@ func TestATaskIsTriedLiveAgainOnceItsDeadlineIsPutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineKeepsACopyThatNoHostCouldRepeat(t *testing.T) {
+	const size, capped = 320 << 20, 128e6 // The copy takes 21 s.
+	for name, c := range map[string]struct {
+		bandwidth, sent uint64
+		leaves          bool
+	}{
+		"most of it has arrived":      {capped, size * 4 / 5, false},
+		"its target could not finish": {capped, size / 10, true},
+		"the link may be quick":       {0, size * 4 / 5, true},
+	} {
+		r := newRig(t, 3, 1)
+		task, h := r.create(1, "h0"), r.hosts[0]
+		r.freeze = time.Hour
+		r.allowCold()
+		r.assess = func(addr.ID) (wire.Assessment, bool) {
+			return wire.Assessment{Size: wire.Resources{Memory: size}, Cold: wire.ColdIfAsked, StopTimeout: time.Second}, true
+		}
+		r.drain(state.StartDrain{Deadline: 36 * time.Second, Bandwidth: c.bandwidth})
+		r.run(22 * time.Second) // 8 s are left for a live move.
+		first := r.m.MoveOf(task).ID
+		copies := []wire.Copy{{Move: first, Sent: c.sent, Left: size - c.sent}}
+		r.hearRoomOf(h, wire.Room{Incarnation: h.incarnation, Kind: []byte(kind), Copies: copies, HeldUp: []addr.Revision{first}})
+		r.run(2 * time.Second)
+		if left := r.m.Move(first) == nil; left != c.leaves {
+			t.Errorf("%s: the move was taken back: %v", name, left)
+		}
+	}
+}
+
+func TestADeadlineTakesBackASchedulersMoveOnlyIfItCanReplaceIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		mode                 state.DrainMode
+		scheduled, takenBack bool
+	}{
+		"the drain moves all tasks":    {state.MoveAll, false, true},
+		"it only waits":                {state.MoveNone, false, false},
+		"only a scheduler can move it": {state.MoveAll, true, false},
+	} {
+		r := newRig(t, 2, 1)
+		task := r.create(1, "h0")
+		r.freeze = time.Hour
+		r.allowCold()
+		r.assess = func(addr.ID) (wire.Assessment, bool) {
+			return wire.Assessment{Cold: wire.ColdIfAsked, StopTimeout: time.Second, Scheduled: c.scheduled}, true
+		}
+		r.move(task, "h1")
+		r.until(time.Second, func() bool { return r.m.MoveOf(task) != nil })
+		first := r.m.MoveOf(task).ID
+		r.drain(state.StartDrain{Deadline: 10 * time.Second, Mode: c.mode})
+		r.run(6 * time.Second)
+		if takenBack := r.m.Move(first) == nil; takenBack != c.takenBack {
+			t.Errorf("%s: the move was taken back: %v", name, takenBack)
+		}
+	}
+}

@@ -57,3 +57,22 @@ func TestADeadlineCountsAllOfALongOutage(t *testing.T) {
 	}
 	known.Fails(t, "deadline-misses-a-long-outage", symptom)
 }
+
+func TestADeadlineWaitsForTargetsThatNeedNearlyAllOfItsTime(t *testing.T) {
+	r := newRig(t, 3, 1)
+	task, source := r.create(1, "h0"), r.hosts[0]
+	r.allowCold()
+	r.hosts[1].slowBy, r.hosts[2].slowBy = 100*time.Second, 100*time.Second
+	d := r.drain(state.StartDrain{Deadline: 2 * time.Minute}) // It leaves 114 s for a live move.
+	for range 120 {
+		r.run(time.Second)
+		if mv := r.m.MoveOf(task); mv != nil {
+			r.hearRoomOf(source, wire.Room{Incarnation: source.incarnation, Kind: []byte(kind), HeldUp: []addr.Revision{mv.ID}})
+		}
+	}
+	var symptom error
+	if live, cold := d.tries(); cold > 0 {
+		symptom = fmt.Errorf("the task went cold after %d live tries", live)
+	}
+	known.Fails(t, "deadline-leaves-very-slow-targets", symptom)
+}

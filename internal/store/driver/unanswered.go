@@ -25,6 +25,8 @@ const (
 // unanswered is what one target has left of one task's moves.
 type unanswered struct {
 	marks int
+	// failedLive says that the target failed one of the task's live moves, which the log forgets once the task goes cold.
+	failedLive bool
 	// flowed says that the copy of the move that is being cancelled for the deadline was flowing.
 	flowed bool
 	// Every move there has met silence from silentSince to silentUntil. Both are zero if the last one did not.
@@ -34,12 +36,16 @@ type unanswered struct {
 func (r *drainer) noteUnanswered(now time.Time, mv state.ClosedMove) {
 	task := mv.Task.ID
 	was := r.unansweredAt[task][mv.To]
-	next := unanswered{marks: was.marks}
+	next := unanswered{marks: was.marks, failedLive: was.failedLive}
 	switch mv.Cause {
 	case state.TargetSilent:
-		next = unanswered{marks: was.marks + fullMark, silentSince: was.silentSince, silentUntil: now}
+		next.marks, next.silentSince, next.silentUntil = was.marks+fullMark, was.silentSince, now
 		if was.silentSince.IsZero() {
 			next.silentSince = now
+		}
+	case state.TargetSlow:
+		if mv.Drain != r.drain.Key() { // The log counts only the drain's own moves.
+			next.marks += fullMark
 		}
 	case state.DeadlineNear:
 		next.marks += halfMark
@@ -57,6 +63,15 @@ func (r *drainer) noteFlow(mv *state.Move) {
 		u := r.unansweredAt[mv.Task.ID][mv.To]
 		u.flowed = true
 		r.setUnanswered(mv.Task.ID, mv.To, u)
+	}
+}
+
+// noteLiveFailures comes before a task's first cold move.
+func (r *drainer) noteLiveFailures(t state.DrainTask) {
+	for _, to := range t.FailedAt {
+		u := r.unansweredAt[t.Task][to]
+		u.failedLive = true
+		r.setUnanswered(t.Task, to, u)
 	}
 }
 
@@ -81,6 +96,9 @@ func (r *drainer) leastMarked(t state.DrainTask, search func(allowed func(*state
 	marks := make(map[state.HostID]int)
 	for id, u := range r.unansweredAt[t.Task] {
 		marks[id] = u.marks
+		if t.Cold && u.failedLive && u.marks != soundMark {
+			marks[id] += fullMark
+		}
 	}
 	if len(marks) > 0 { // or else the log's own ranking by failures is enough
 		for _, id := range t.FailedAt {
