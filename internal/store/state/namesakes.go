@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -52,8 +53,10 @@ func (m *Machine) nameOnReturn(h *Host, header *census.Host, hasTasks bool) stri
 }
 
 // nameAt returns NAME@ADDRESS.
-func nameAt(name string, at addr.Locator) string {
-	suffix := "@" + at.String()
+func nameAt(name string, at addr.Locator) string { return withSuffix(name, "@"+at.String()) }
+
+// withSuffix shortens a name as far as the suffix needs.
+func withSuffix(name, suffix string) string {
 	return strings.ToValidUTF8(name[:min(len(name), MaxName-len(suffix))], "") + suffix
 }
 
@@ -79,22 +82,30 @@ func (m *Machine) renameEarlierNamesake(h *Host, header *census.Host) {
 	if other == nil || other.Incarnation > header.Incarnation {
 		return
 	}
-	if m.isOfLostHistory(other.Incarnation) {
-		if _, read := other.AccountRead(); other.Uncounted != 0 && read == 0 { // It is silent, as a host that was replaced would be.
-			return
-		}
-	} else if !m.mayFollowARestore(header.Incarnation) { // The store that gave it the name knew the other, so that was off.
+	// Without a restore in between, the store that gave the name away knew the other host, so that was off. A host of lost
+	// history may have been unknown to it even so, unless it is silent, as a host that was replaced would be.
+	_, read := other.AccountRead()
+	answers := other.Uncounted == 0 || read > 0
+	mayBeUnknown := m.mayFollowARestore(header.Incarnation) || m.isOfLostHistory(other.Incarnation) && answers
+	if !mayBeUnknown || !other.MayLose() || len(other.drains) > 0 { // admit waits for a drain to end
 		return
 	}
 	name := nameAt(other.Name, other.Locator)
-	if !other.MayLose() || len(other.drains) > 0 || m.byName[name] != nil { // admit waits for a drain to end
+	if earlier := m.byName[name]; earlier != nil && earlier.Off { // The same machine has been renamed before.
+		m.renameIfFree(earlier, withSuffix(name, fmt.Sprint("~", earlier.Incarnation)))
+	}
+	m.renameIfFree(other, name)
+}
+
+func (m *Machine) renameIfFree(h *Host, name string) {
+	if m.byName[name] != nil {
 		return
 	}
-	m.edit(other, func() {
-		delete(m.byName, other.Name)
-		other.Name, m.byName[name] = name, other
+	m.edit(h, func() {
+		delete(m.byName, h.Name)
+		h.Name, m.byName[name] = name, h
 	})
-	m.announce(feed.HostChanged, other)
+	m.announce(feed.HostChanged, h)
 }
 
 // isOfLostHistory reports whether an incarnation began in the blind spot, even if its host has rejoined since.

@@ -87,3 +87,43 @@ func TestAListedHostKeepsItsTasksBesideACloneOfAnotherTimeline(t *testing.T) {
 		}
 	}
 }
+
+// As above, with the clone first, and an original that has been through restores before.
+func TestAListedHostKeepsItsTasksWhateverItsPast(t *testing.T) {
+	const renamed = "h1@10.0.0.1:7400"
+	for _, past := range []string{"it was found after a restore", "its machine was once renamed"} {
+		t.Run(past, func(t *testing.T) {
+			lost := newWorld(t, 1)
+			listing, mistaken, kinds := lost.branch(0), lost.branch(10), lost.account(0).Kinds
+			wasFound := past == "it was found after a restore"
+			if !wasFound {
+				lost.must(&RegisterHost{Name: renamed, Locator: locator(1), Kinds: kinds}, Committed)
+				lost.must(&SwitchOff{Host: renamed}, Committed)
+			}
+			lost.register(1)
+			onOriginal := lost.createOn(1, 1)
+			original := lost.account(1)
+			if wasFound {
+				listing.rejoin(locator(1), original)
+				listing.rejoin(locator(0), lost.account(0))
+				listing.must(&Reopen{LeaveSilent: true}, Committed)
+			} else {
+				listing = lost
+			}
+
+			mistaken.rejoin(locator(0), lost.account(0))
+			mistaken.must(&Reopen{LeaveSilent: true}, Committed)
+			mistaken.must(&RegisterHost{Name: name(1), Locator: locator(2), Kinds: kinds}, Committed)
+			onClone := mistaken.createOn(1, 1)
+
+			w := listing.branch(20)
+			w.rejoin(locator(2), mistaken.account(1))
+			w.rejoin(locator(1), original)
+			w.expectOn(locator(1), onOriginal)
+			w.expectOn(locator(2), onClone)
+			if h := w.HostAt(locator(1)); h == nil || h.Uncounted != 0 || h.Name != renamed {
+				t.Errorf("the original is %+v", h)
+			}
+		})
+	}
+}
