@@ -84,6 +84,7 @@ func (a *app) asDaemon(cmd *cobra.Command, role nodeRole) *cobra.Command {
 }
 
 func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
+	hangups := catchHangups()
 	if err := heedCoreLimit(); err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 	if n.watchdog, err = watchdog.Start(); err != nil {
 		return err
 	}
-	defer reloadOnHangup(n.cluster, n.logger)()
+	defer reloadOnHangup(hangups, n.cluster, n.logger)()
 	ctx, version := cmd.Context(), readVersion().Version
 	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
 	for _, warning := range a.nodeWarnings() {

@@ -223,12 +223,23 @@ func allNodes(ctx context.Context, s session) (nodes []keyRow, joinedOff []strin
 	return nodes, joinedOff, nil
 }
 
-// reloadOnHangup reads the cluster's keys again at each SIGHUP, until stop is called.
-func reloadOnHangup(c *cluster.Cluster, logger *slog.Logger) (stop func()) {
+// catchHangups keeps SIGHUP from ending the process. A node calls it before it first reads its keys, which may be replaced meanwhile.
+func catchHangups() <-chan os.Signal {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
+	return hangups
+}
+
+// reloadOnHangup reads the cluster's keys again at each SIGHUP, until stop is called.
+func reloadOnHangup(hangups <-chan os.Signal, c *cluster.Cluster, logger *slog.Logger) (stop func()) {
+	stopped := make(chan struct{})
 	go func() {
-		for range hangups {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-hangups:
+			}
 			if err := c.Reload(); err != nil {
 				logger.Error("could not reload the keys; keeping the old ones", "error", err)
 			} else {
@@ -236,10 +247,7 @@ func reloadOnHangup(c *cluster.Cluster, logger *slog.Logger) (stop func()) {
 			}
 		}
 	}()
-	return func() {
-		signal.Stop(hangups)
-		close(hangups)
-	}
+	return func() { close(stopped) }
 }
 
 // keysPoll is well within the time for which `perch keys` waits for a node.

@@ -1,10 +1,17 @@
 package e2e
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 // handOut has every node that runs load the directory's files.
@@ -32,6 +39,36 @@ func TestAStageWaitsForTheNodesToHaveTheLast(t *testing.T) {
 	s.run("keys", "renew")
 	s.contains(s.exits(exitFailed, "keys", "check", "--wait", "1s").stdout, "differs")
 	s.handOut("")
+}
+
+func TestANodeThatIsStillReadingItsKeysHeedsAHangup(t *testing.T) {
+	s := newShell(t)
+	dir, at := filepath.Join(t.TempDir(), "keys"), testnet.Locators(2)
+	s.run("keygen", dir, "--replicas", at[0].String())
+	keys := filepath.Join(dir, "keys.yaml")
+	text := must(os.ReadFile(keys))
+	if err := errors.Join(os.Rename(keys, keys+".new"), syscall.Mkfifo(keys, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	router := s.command("router", "--cluster", dir, "--listen", at[1].String())
+	log := bufio.NewScanner(must(router.StderrPipe()))
+	if err := router.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = router.Process.Kill(), router.Wait() }()
+
+	pipe := must(os.OpenFile(keys, os.O_WRONLY, 0)) // This returns once the router has opened it too.
+	if err := errors.Join(os.Rename(keys+".new", keys), router.Process.Signal(syscall.SIGHUP)); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = pipe.Write(text) // If that fails, the router has ended.
+	_ = pipe.Close()
+	for log.Scan() {
+		if strings.Contains(log.Text(), "reloaded the keys") {
+			return
+		}
+	}
+	t.Errorf("the router ended: %v", router.Wait())
 }
 
 func TestAStreamFollowsARotation(t *testing.T) {
