@@ -73,6 +73,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A move left the files of an overlay mount behind](bugs/move-leaves-an-overlay-mounts-files-behind.md)
 - [A move lost a daemon whose first thread had ended](bugs/move-loses-a-headless-daemon.md)
 - [A move stopped a timerfd that was just due](bugs/move-stops-a-timerfd-that-is-due.md)
+- [A moved subscriber heard a backend in the place of its Service](bugs/moved-subscriber-hears-a-backend-for-its-service.md)
 - [A moved program lost its routes in a link bounce](bugs/moved-task-loses-its-routes-in-a-bounce.md)
 - [Moves joined tasks in one directory, and parted those that shared one](bugs/moves-joined-and-parted-tasks.md)
 - [A name stood for a file, and an equal file for the same one](bugs/names-stood-for-files.md)
@@ -88,6 +89,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A paused perch-services had kubelet kill pods](bugs/paused-services-fail-probes.md)
 - [Perl's last `stat` stopped a move](bugs/perls-last-stat-stops-a-move.md)
 - [A pod's move passed over mounts that it did not know](bugs/pod-move-passes-over-mounts.md)
+- [An inspection through Podman's service kept a container from moving](bugs/podman-api-inspect-keeps-a-container-from-moving.md)
 - [A pull waited for every file system, and ignored a failure](bugs/pull-syncs-every-file-system.md)
 - [`host off --if-silent` lost the tasks of a host that a few other hosts reached](bugs/reachable-host-is-called-unreachable.md)
 - [The recovery after a power cut deleted files that were not the arrival's](bugs/recovery-deletes-anothers-files.md)
@@ -208,7 +210,9 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)
 - [Between two hops, a pod did not hear from its owner](bugs/pod-between-hops-belongs-to-nobody.md)
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
+- [A move swapped the file of a projected volume's subPath](bugs/pod-move-swaps-a-projected-subpath.md)
 - [A move swapped the files of a read-only subPath](bugs/pod-move-swaps-a-read-only-subpath.md)
+- [A Podman container with the machine's `/dev/shm` never moved](bugs/podman-container-with-the-hosts-ipc-never-moves.md)
 - [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
 - [Pods reached other tenants' pods through `eth1`](bugs/pods-cross-tenants-on-eth1.md)
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
@@ -244,6 +248,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A second drain overrode the first, and one uncordon lifted two cordons](bugs/second-drain-overrides-the-first.md)
 - [Freed memory that a fork had shared aborted every move](bugs/shared-freed-memory-aborts-every-move.md)
 - [A source's bad disk was blamed on every target](bugs/sources-bad-disk-is-blamed-on-every-target.md)
+- [A standby could not carry a zombie whose parent ignores `SIGCHLD`](bugs/standby-loses-an-ignored-zombie.md)
 - [Nothing measured a standby's size](bugs/standby-swells-unmeasured.md)
 - [A caller's agent that was short of CPU collapsed](bugs/starved-client-stays-collapsed.md)
 - [The address of a server that had exited swallowed packets](bugs/stopped-server-hangs-clients.md)
@@ -377,12 +382,14 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A copy hid the failure of a probe that may not fail even once](bugs/copy-hides-a-probe-that-may-fail-only-once.md)
 - [A move kept a container charged for memory that was not its own](bugs/copy-keeps-what-a-task-has-freed.md)
 - [A moved program's copy of `/etc/hosts` misled it](bugs/copy-of-hosts-misleads-a-moved-program.md)
+- [A cover over `/dev/shm` locked Podman out](bugs/cover-over-dev-shm-locks-podman-out.md)
 - [A CRIU move cuts a sleep short](bugs/criu-cuts-a-sleep-short.md)
 - [A program with a busy loopback connection could not be moved by CRIU](bugs/criu-reset-loopback-connections.md)
 - [A CRIU move killed a program that watches its parent](bugs/criu-sent-a-death-signal.md)
 - [A CRIU move took another task's Unix socket](bugs/criu-took-anothers-unix-socket.md)
 - [A dead node whose pods were deleted by force was never retired](bugs/dead-node-whose-pods-were-deleted-is-never-retired.md)
 - [A move killed a program that had `SIGSTKFLT` waiting](bugs/detour-unblocks-a-signal.md)
+- [An eviction outdates a pod's own subPath](bugs/eviction-outdates-a-pods-own-subpath.md)
 - [A move passed probes that the pod was failing](bugs/excused-probes-had-never-passed.md)
 - [A forked server could not move to a host with a like device](bugs/forked-server-on-a-like-device-cannot-move.md)
 - [A long freeze had kubelet kill a healthy pod](bugs/freeze-fails-a-pods-liveness-probe.md)
@@ -487,7 +494,10 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [An overloaded container with a CPU limit never stopped](bugs/overloaded-container-with-a-cpu-limit-never-stops.md)
 - [Short-lived directories aborted a move](bugs/passing-directories-abort-a-move.md)
 - [PHP with its JIT never moved live](bugs/php-with-its-jit-never-moves.md)
+- [A Podman container could not move to a host that had just booted](bugs/podman-container-cannot-move-to-a-host-that-has-just-booted.md)
 - [A late dependant keeps the source's copy of a Podman container](bugs/podman-late-dependant-keeps-the-sources-copy.md)
+- [A `--conmon-pidfile` aborted every move](bugs/podman-pid-file-aborts-a-move.md)
+- [`podman rm --all` deadlocks with an arriving pod (open)](bugs/podman-rm-deadlocks-with-an-arriving-pod.md)
 - [A container that mounts a volume's subpath never moves](bugs/podman-volume-with-a-subpath-never-moves.md)
 - [A restarted container no longer shared its moved pod's memory or clock](bugs/restarted-sidecar-is-parted-from-its-pod.md)
 - [A process that `restore` left stopped was killed by SIGHUP](bugs/restored-process-gets-sighup.md)
@@ -698,6 +708,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 A node that was cut off, paused or behind acted on what it had heard, or others took its word for the whole.
 
 - [A running client never found the store again](bugs/client-never-finds-the-store-again.md)
+- [Without a majority, a cold move ran its task nowhere (open while a router is away too)](bugs/cold-move-without-a-majority-runs-its-task-nowhere.md)
 - [A confirmed naming, repeated, was answered "unknown"](bugs/confirmed-naming-repeats-as-unknown.md)
 - [A host that was cut off while the routers were replaced stalled after the heal](bugs/cut-host-misses-new-routers.md)
 - [A router that is cut off gives a deleted task's address](bugs/cut-off-router-names-a-deleted-task.md)
@@ -764,6 +775,7 @@ An older process, format or rule was still in use during or after an upgrade.
 - [A move from 0.5 deleted a task's address labels](bugs/move-from-0-5-empties-address-labels.md)
 - [A move in mid-upgrade lost a file of `podman cp`](bugs/move-in-mid-upgrade-loses-a-file-of-podman-cp.md)
 - [A move to a host of 0.5 dropped a lock](bugs/move-to-a-host-of-0-5-drops-a-lock.md)
+- [`nocopy` kept a container from starting under the last release](bugs/nocopy-keeps-a-container-from-starting-under-the-last-release.md)
 - [A store of the last release ignored a new client's guards](bugs/old-store-ignores-a-new-guard.md)
 - [A sweep by 0.7 left a mover's frozen cgroup for good](bugs/older-sweep-leaves-a-frozen-cgroup.md)
 - [A cluster's own backup was said to come from another init](bugs/own-backup-is-called-another-inits.md)

@@ -97,6 +97,7 @@ cold-move-starts-a-program-in-another-directory: platform
 cold-move-swaps-a-podman-secret: guess
 cold-move-undoes-a-podman-rm: missed-case
 cold-move-waits-for-a-hung-target-past-its-deadline: timer
+cold-move-without-a-majority-runs-its-task-nowhere: partial-view
 cold-moves-stop-fails-a-health-check: side-effect
 comparison-fills-a-hole-in-a-tmpfs: side-effect
 confirmed-naming-repeats-as-unknown: partial-view
@@ -117,6 +118,7 @@ copy-hides-a-probe-that-may-fail-only-once: side-effect
 copy-keeps-what-a-task-has-freed: side-effect
 copy-lacked-part-of-the-runtimes-state: not-carried
 copy-of-hosts-misleads-a-moved-program: side-effect
+cover-over-dev-shm-locks-podman-out: side-effect
 crash-leaves-half-a-volume-that-another-names: half-done
 crashed-dialer-leaves-a-lost-task: missed-case
 crashed-target-leaves-a-ghost: half-done
@@ -230,6 +232,7 @@ end-peerings-does-nothing-on-an-open-store: missed-case
 ended-dialers-cordon-shuts-out-new-ones: lost-history
 endings-for-a-whole-host-at-once: limit
 evicted-controller-kept-its-lease: several
+eviction-outdates-a-pods-own-subpath: side-effect
 eviction-that-moves-a-pod-counts-as-failed: platform
 excluded-racks-are-not-checked: interface
 excluded-racks-stall-the-store: limit
@@ -482,6 +485,7 @@ moved-pods-secret-outlasts-it: missed-case
 moved-program-reads-a-stale-hosts-file: side-effect
 moved-reader-takes-the-next-connections-data: side-effect
 moved-socket-reneges: not-carried
+moved-subscriber-hears-a-backend-for-its-service: guess
 moved-task-loses-its-routes-in-a-bounce: guess
 moved-task-reads-the-targets-stale-cache-of-nfs: platform
 mover-holds-a-second-copy: limit
@@ -506,6 +510,7 @@ new-rack-is-ignored: missed-case
 new-routers-outnumber-cut-off-ones: partial-view
 next-controller-forgets-turns: half-done
 no-gateway-sees-a-whole-opening: partial-view
+nocopy-keeps-a-container-from-starting-under-the-last-release: releases
 node-aborts-where-the-stack-has-no-limit: platform
 node-knows-only-its-own-backends: partial-view
 node-with-an-address-limit-aborts-in-the-freeze: limit
@@ -575,14 +580,20 @@ pod-between-hops-belongs-to-nobody: missed-case
 pod-move-deletes-on-any-surprise: missed-case
 pod-move-opens-a-claims-private-files: side-effect
 pod-move-passes-over-mounts: guess
+pod-move-swaps-a-projected-subpath: missed-case
 pod-move-swaps-a-read-only-subpath: missed-case
 pod-that-fails-in-its-copy-and-recovers-stays-unready: side-effect
 pod-that-recovers-after-its-move-stays-unready: side-effect
 pod-with-a-slow-exec-probe-is-evicted: timer
+podman-api-inspect-keeps-a-container-from-moving: guess
+podman-container-cannot-move-to-a-host-that-has-just-booted: platform
+podman-container-with-the-hosts-ipc-never-moves: missed-case
 podman-late-dependant-keeps-the-sources-copy: platform
 podman-log-rotation-aborts-a-move: missed-case
 podman-move-leaves-a-log-and-a-pods-id: not-carried
 podman-move-restarts-a-containers-timeout: not-carried
+podman-pid-file-aborts-a-move: platform
+podman-rm-deadlocks-with-an-arriving-pod: platform
 podman-volume-with-a-subpath-never-moves: platform
 podmans-own-containers-get-in-the-way: several
 pods-could-not-move-after-a-restore: lost-history
@@ -782,6 +793,7 @@ stand-in-is-the-oom-killers-choice: side-effect
 stand-in-passes-for-a-rival: race
 standby-flips-a-bit-in-a-former-stack: side-effect
 standby-keeps-dropped-pages-of-a-file: platform
+standby-loses-an-ignored-zombie: missed-case
 standby-mishandles-a-deleted-file: not-carried
 standby-reads-its-files-ahead: side-effect
 standby-swells-unmeasured: missed-case

@@ -74,6 +74,12 @@ bugs:
       A `podman cp` that is given on a move's target can succeed, and lose its file if the move then aborts. So can one on the source that meets the freeze, under a storage driver other than overlay, or if the agent restarts meanwhile. Copy files after the move.
     tests:
       - {package: tests/containers, name: TestACopyOnTheTargetFailsOrIsKept}
+  - name: podman-cp-into-a-machines-directory-stays-behind
+    kind: lost data
+    text: >-
+      If a Podman container mounts the machine's own `/dev/shm`, `/tmp` or a like directory, a `podman cp` into it at the end of a move can succeed and stay on the source. Copy files after the move.
+    tests:
+      - {package: tests/containers, name: TestACopyIntoAMachinesDirectoryFailsOrIsKept}
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -280,6 +286,11 @@ bugs:
     text: >-
       For a moment after the target's `/etc/hosts` is replaced by a rename, a moved program can fail to look up its own host name. Try again, or give every host the same lines for each host's name.
     scripts: [moved-program-misses-names-as-hosts-is-replaced]
+  - name: move-in-mid-upgrade-refills-an-emptied-volume
+    kind: wrong answer
+    text: >-
+      While the cluster version is 0.7, a move can fill an emptied Podman volume that has a device from the container's image again. Keep a file in that volume until the upgrade has ended.
+    scripts: [move-in-mid-upgrade-refills-an-emptied-volume]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -308,6 +319,11 @@ bugs:
     text: >-
       If a process is killed in its freeze, the robust mutexes that it holds in a shared file are never marked as abandoned, so others wait for ever.
     scripts: [killed-holder-keeps-a-robust-mutex]
+  - name: podman-rm-deadlocks-with-an-arriving-pod
+    kind: crash or hang
+    text: >-
+      `podman rm --all` on a host at which a pod is arriving can deadlock with its restore. Kill that `podman rm`, and repeat it after the move.
+    scripts: [podman-rm-deadlocks-with-an-arriving-pod]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -375,7 +391,7 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     text: >-
-      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s. With a fifth of its usual CPU it answers almost nothing, and TCP can go on waiting for half a minute after the load has fallen. A drain crawls if the store or routers share overloaded cores, and its own work can overload a source that was nearly full. Nothing is lost. Give the store and routers cores of their own.
+      An agent that is offered more than it can carry queues the excess, so streams stall for over 2 s. With a fifth of its usual CPU it answers almost nothing, and TCP can go on waiting for half a minute after the load has fallen, or after two moves in a row on starved cores. A drain crawls if the store or routers share overloaded cores, and its own work can overload a source that was nearly full. Nothing is lost. Give the store and routers cores of their own.
     scripts: [short-of-cpu-stalls, paused-rack-under-a-drain, tcp-stays-collapsed-after-the-load-falls]
   - name: tcp-waits-for-a-timer
     kind: other promise
@@ -641,3 +657,14 @@ bugs:
     text: >-
       If a slow gateway makes a task's SYN reach an outside server twice, and that server is busy enough to answer only one copy by a SYN cookie, the connection is reset. Give the server a backlog that fits its bursts.
     scripts: [second-syn-resets-a-cookies-connection]
+  - name: eviction-outdates-a-pods-own-subpath
+    kind: other promise
+    text: >-
+      A pod with a `subPath` of a volume that lists its annotations never moves. Put the annotations in another volume.
+    scripts: [eviction-outdates-a-pods-own-subpath]
+  - name: cold-move-without-a-majority-runs-its-task-nowhere
+    kind: other promise
+    text: >-
+      If a source's agent restarts in a cold move's stop while it reaches no leader, and some router is silent too, the task stays stopped until one of them answers.
+    tests:
+      - {package: internal/agent, name: TestWithoutAMajorityAStoppedTaskStartsBesideADeadRouter}

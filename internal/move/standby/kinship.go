@@ -94,12 +94,27 @@ func (kinshipKind) receiveAll(tree *StandbyTree) error {
 	}
 	for _, z := range m.Zombies {
 		s := members[z.Birth.ID]
-		tree.byID[z.Birth.Parent].hasLostChild = true
+		if err := tree.byID[z.Birth.Parent].expectZombie(); err != nil {
+			return inProcess(fmt.Sprint("process ", z.Birth.Parent), err)
+		}
 		if err := s.owner.do(func() error { return z.end(s) }); err != nil {
 			return inProcess(fmt.Sprint("process ", z.Birth.ID), err)
 		}
 	}
 	return nil
+}
+
+// expectZombie keeps Linux from collecting a child for a parent that has since asked for no zombies. orphanKind puts its action back.
+func (t *Standby) expectZombie() error {
+	const noChildWait = 2 // SA_NOCLDWAIT
+	t.hasLostChild = true
+	if action := t.handlers[unix.SIGCHLD-1]; action[0] != trace.Ignore && action[1]&noChildWait == 0 {
+		return nil
+	}
+	return t.do(func() error {
+		t.stub.add(unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), t.stub.place(bytesOf(new(signalAction))), 0, signalSetSize)
+		return t.stub.run(t.pid)
+	})
 }
 
 // raise makes the process that is to become a zombie.

@@ -29,6 +29,7 @@ func TestEachKindOfTreeIsCarried(t *testing.T) {
 		{"sessions", nobody},
 		{"subreaper", nobody},
 		{"zombies", root},
+		{"ignored-zombies", root},
 		{"continued", root},
 		{"shared-files", root},
 		{"threads-children", nobody},

@@ -186,6 +186,17 @@ static void zombies(void) {
 	}
 }
 
+// A child that has ended stays, though its parent then asks for no more zombies. busybox's nc does that.
+static void ignored_zombies(void) {
+	int flags = member() ? SA_NOCLDWAIT : 0, pid = make_zombie(4, 0, 0);
+	struct sigaction action = {.sa_handler = flags ? SIG_DFL : SIG_IGN, .sa_flags = flags}, has;
+	CHECK(!sigaction(SIGCHLD, &action, 0));
+	FOR_EACH_QUESTION {
+		check_zombie(pid, CLD_EXITED, 4, 0);
+		CHECK(!sigaction(SIGCHLD, 0, &has) && has.sa_handler == action.sa_handler && (has.sa_flags & SA_NOCLDWAIT) == flags);
+	}
+}
+
 // A wait for any child gives the eldest that has ended. The younger ends at the second question.
 static void ordered_children(void) {
 	siginfo_t info;
@@ -495,6 +506,7 @@ int main(int argc, char **argv) {
 	KIND(sessions);
 	KIND(subreaper);
 	KIND(zombies);
+	KIND(ignored_zombies);
 	KIND(ordered_children);
 	KIND(costly_zombie);
 	KIND(continued);
