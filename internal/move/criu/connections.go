@@ -105,14 +105,14 @@ func arePortsScarce(tree Tree) bool {
 // connection is enough.
 func choose(tree Tree, p process, sockets []descriptor, takesAll bool) (t taken, err error) {
 	least := manyConnections
-	if takesAll || len(sockets) < 2*manyConnections && slices.ContainsFunc(sockets, descriptor.isAskingLast) {
+	if takesAll || len(sockets) < 2*manyConnections && slices.ContainsFunc(sockets, descriptor.trapsCRIU) {
 		least = 1
 	}
 	if len(sockets) < least || !trace.Supported || !canReopen(p.pid, p.descriptors[len(p.descriptors)-1].number) {
 		return t, nil
 	}
 	// CRIU restores the last, and so grows the table before there are threads. Later, each doubling would wait for RCU.
-	if len(sockets) >= manyConnections && !sockets[len(sockets)-1].isAskingLast() {
+	if len(sockets) >= manyConnections && !sockets[len(sockets)-1].trapsCRIU() {
 		sockets = sockets[:len(sockets)-1]
 	}
 	err = atOnce(func() (err error) {
@@ -156,8 +156,13 @@ func (t taken) rest(all []descriptor) []descriptor {
 // isPlain reports whether a socket is an open connection that does not pass through loopback, with nothing that only CRIU carries.
 func isPlain(fd int) bool {
 	var state [1]byte
-	if getsockopt(fd, unix.IPPROTO_TCP, unix.TCP_INFO, state[:]) != 0 || state[0] != unix.BPF_TCP_ESTABLISHED && !isAskingLast(fd) {
+	if getsockopt(fd, unix.IPPROTO_TCP, unix.TCP_INFO, state[:]) != 0 {
 		return false
+	}
+	if state[0] != unix.BPF_TCP_ESTABLISHED {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || !isAskingLast(info) {
+			return false
+		}
 	}
 	own, _ := unix.Getsockname(fd)
 	peer, _ := unix.Getpeername(fd)
@@ -181,17 +186,24 @@ func isPlain(fd int) bool {
 
 // isAskingLast reports whether a connection has sent a request and its FIN, and has heard nothing since its handshake. Its peer may
 // have only a SYN cookie, and would then reset it for a FIN that came by itself. CRIU sends it so, and package tcprepair does not.
-func isAskingLast(fd int) bool {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State == unix.BPF_TCP_FIN_WAIT1 && info.Bytes_received == 0 && info.Bytes_acked <= 1
+func isAskingLast(info *unix.TCPInfo) bool {
+	return info.State == unix.BPF_TCP_FIN_WAIT1 && info.Bytes_received == 0 && info.Bytes_acked <= 1
 }
 
-func (d descriptor) isAskingLast() (is bool) {
+// mayBePartlyAcknowledged reports whether a connection's send queue may begin with a segment of which the peer has acknowledged
+// a part. Linux joins small segments as it repeats them. CRIU's dump fails at such a queue, and package tcprepair reads it.
+func mayBePartlyAcknowledged(info *unix.TCPInfo) bool {
+	return info.State == unix.BPF_TCP_ESTABLISHED && info.Unacked > 0 && info.Total_retrans > 0
+}
+
+// trapsCRIU reports whether a socket is better carried by the supervisors, however few there are.
+func (d descriptor) trapsCRIU() (does bool) {
 	_ = d.borrow(func(fd int) error { // If that fails, so does the dump.
-		is = isAskingLast(fd)
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		does = err == nil && (isAskingLast(info) || mayBePartlyAcknowledged(info))
 		return nil
 	})
-	return is
+	return does
 }
 
 // The kinds of a record among the connections' image.
