@@ -43,6 +43,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [A container of `ctr run --rm --rootfs` was stopped for a cold move](bugs/ctr-rm-with-a-rootfs-moves-cold.md)
 - [A deadline assumed 50 MiB/s for files](bugs/deadline-assumed-a-fast-link.md)
 - [A deadline kept a crawling target for its cold move](bugs/deadline-keeps-a-crawling-target-for-its-cold-move.md)
+- [A deadline waited for a hung target after any failure](bugs/deadline-waits-for-a-hung-target-after-any-failure.md)
 - [A program of 150 small processes was refused for its forecast](bugs/default-stall-refuses-a-family.md)
 - [A DEL before the agent had started left its task](bugs/del-before-the-agent-leaves-the-task.md)
 - [The controller switched off a host whose tasks were no pods](bugs/deleted-node-loses-its-other-tasks.md)
@@ -154,6 +155,8 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A task was listed with a checkpoint whose process had died](bugs/dead-checkpoint-is-still-listed.md)
 - [Dead peers' probes kept live connections asleep](bugs/dead-peers-starve-live-probes.md)
 - [A deadline let a task arrive, and forgot tasks whose check had failed](bugs/deadline-misses-arrivals-and-failed-checks.md)
+- [A deadline never took back a scheduler's move](bugs/deadline-never-takes-back-a-schedulers-move.md)
+- [A deadline threw away a copy that no host could repeat](bugs/deadline-throws-away-a-copy-that-no-host-can-repeat.md)
 - [A deadline waited too long for a small task's hung target](bugs/deadline-waits-too-long-for-a-hung-target.md)
 - [A deadline waited twice for a hung target](bugs/deadline-waits-twice-for-a-hung-target.md)
 - [Connections to a deleted task hung](bugs/deleted-address-hangs.md)
@@ -448,6 +451,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A container with a terminal or a user namespace did not move, even cold](bugs/container-with-a-terminal-never-moves.md)
 - [A containerd container could not move back after an `ip netns add`](bugs/containerd-cannot-move-back-after-an-ip-netns-add.md)
 - [containerd is slow to restart during a cold move](bugs/containerd-cannot-restart-in-a-cold-move.md)
+- [CRIU aborted at a partly acknowledged segment](bugs/criu-aborts-at-a-partly-acknowledged-segment.md)
 - [CRIU bound the ports of a few connections](bugs/criu-binds-the-ports-of-a-few-connections.md)
 - [A container with a network sysctl could not move](bugs/criu-could-not-move-a-container-with-a-sysctl.md)
 - [CRIU cannot dump a container that is paused at the wrong moment](bugs/criu-freezes-a-spawning-container.md)
@@ -536,6 +540,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A discard ended the next container with the same id](bugs/discard-kills-a-restarted-container.md)
 - [A quick second move dropped bytes from the middle of TCP connections](bugs/double-move-drops-tcp-bytes.md)
 - [A drain passed its limit when hung hosts woke](bugs/drain-exceeds-parallel.md)
+- [An early SIGHUP ended a node](bugs/early-hangup-ends-a-node.md)
 - [A task that ends during an aborted move's `resume` is lost, not deleted](bugs/exit-in-a-resume-leaves-a-lost-task.md)
 - [The finisher sent the rest of a write to the next connection](bugs/finisher-sends-to-the-next-connection.md)
 - [A stream's first messages could reach two copies](bugs/first-messages-reach-two-copies.md)
@@ -668,6 +673,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [A restore made an agent close a listener that had just started](bugs/restore-closes-a-new-listener.md)
 - [A restore that was only a drill took the fleet](bugs/restore-drill-takes-the-fleet.md)
 - [A restore forgot a rack's cordon](bugs/restore-drops-a-racks-cordon.md)
+- [A restore gave a once-found host up for its clone](bugs/restore-gives-a-once-found-host-up-for-its-clone.md)
 - [A restore keeps a drained host from a new address (open)](bugs/restore-keeps-a-drained-host-from-a-new-address.md)
 - [A restore kept a stale reason for a cordon, and cordoned programs](bugs/restore-keeps-a-stale-reason.md)
 - [A restore left a new host out of its rack's cordon](bugs/restore-leaves-a-new-host-out-of-its-racks-cordon.md)
@@ -861,6 +867,7 @@ A timeout, a back-off or a pace did not suit the delay that it met.
 - [After a partition, a TCP sender slept at a window that had opened](bugs/closed-window-sleeps.md)
 - [A cold move waited for a hung target past its deadline](bugs/cold-move-waits-for-a-hung-target-past-its-deadline.md)
 - [A deadline dropped a spread that fitted](bugs/deadline-dropped-a-spread.md)
+- [A deadline left slow targets that had time](bugs/deadline-leaves-slow-targets-that-had-time.md)
 - [A deadline misses most of a long outage (open if the routers restart too)](bugs/deadline-misses-a-long-outage.md)
 - [A deadline restarted a task whose targets were slow but sound](bugs/deadline-restarts-a-task-whose-targets-are-slow-but-sound.md)
 - [A drain's deadline stood still while the store had no leader](bugs/deadline-stands-still-without-a-leader.md)

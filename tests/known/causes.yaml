@@ -122,6 +122,7 @@ cover-over-dev-shm-locks-podman-out: side-effect
 crash-leaves-half-a-volume-that-another-names: half-done
 crashed-dialer-leaves-a-lost-task: missed-case
 crashed-target-leaves-a-ghost: half-done
+criu-aborts-at-a-partly-acknowledged-segment: platform
 criu-binds-the-ports-of-a-few-connections: platform
 criu-cannot-tell-a-chmod-from-a-copy: guess
 criu-could-not-move-a-container-with-a-sysctl: platform
@@ -172,13 +173,17 @@ dead-peers-starve-live-probes: missed-case
 deadline-assumed-a-fast-link: guess
 deadline-dropped-a-spread: timer
 deadline-keeps-a-crawling-target-for-its-cold-move: guess
+deadline-leaves-slow-targets-that-had-time: timer
 deadline-misses-a-long-outage: timer
 deadline-misses-arrivals-and-failed-checks: missed-case
+deadline-never-takes-back-a-schedulers-move: missed-case
 deadline-restarts-a-task-whose-targets-are-slow-but-sound: timer
 deadline-stands-still-without-a-leader: timer
 deadline-stops-only-64-containers-at-once: limit
+deadline-throws-away-a-copy-that-no-host-can-repeat: missed-case
 deadline-tries-every-cut-host-before-its-sound-target: partial-view
 deadline-waited-for-a-spread: timer
+deadline-waits-for-a-hung-target-after-any-failure: guess
 deadline-waits-too-long-for-a-hung-target: missed-case
 deadline-waits-twice-for-a-hung-target: missed-case
 default-stall-refuses-a-family: guess
@@ -226,6 +231,7 @@ dry-run-passes-what-freezes-in-vain: several
 dry-run-uses-up-its-request-id: missed-case
 dump-marks-a-queue-as-sent: platform
 earlier-rehearsals-host-takes-a-live-task: lost-history
+early-hangup-ends-a-node: race
 embedder-cannot-replace-metrics: platform
 end-of-file-stops-every-move: platform
 end-peerings-does-nothing-on-an-open-store: missed-case
@@ -671,6 +677,7 @@ restore-displaces-a-socket: race
 restore-drill-takes-the-fleet: lost-history
 restore-drops-a-racks-cordon: lost-history
 restore-frees-the-budget: guess
+restore-gives-a-once-found-host-up-for-its-clone: lost-history
 restore-in-mid-upgrade-strands-hosts: releases
 restore-keeps-a-drained-host-from-a-new-address: lost-history
 restore-keeps-a-stale-reason: lost-history

@@ -80,6 +80,12 @@ bugs:
       If a Podman container mounts the machine's own `/dev/shm`, `/tmp` or a like directory, a `podman cp` into it at the end of a move can succeed and stay on the source. Copy files after the move.
     tests:
       - {package: tests/containers, name: TestACopyIntoAMachinesDirectoryFailsOrIsKept}
+  - name: deadline-leaves-very-slow-targets
+    kind: lost data
+    text: >-
+      If every target needs over four fifths of the time that a deadline leaves for a live move, the task can be restarted, and miss the deadline. Name its target in a plan, or give more time.
+    tests:
+      - {package: internal/store/driver, name: TestADeadlineWaitsForTargetsThatNeedNearlyAllOfItsTime}
   - name: move-changes-the-start-time-of-a-process
     kind: wrong answer
     text: >-
@@ -668,3 +674,8 @@ bugs:
       If a source's agent restarts in a cold move's stop while it reaches no leader, and some router is silent too, the task stays stopped until one of them answers.
     tests:
       - {package: internal/agent, name: TestWithoutAMajorityAStoppedTaskStartsBesideADeadRouter}
+  - name: criu-aborts-at-a-shared-partly-acknowledged-segment
+    kind: other promise
+    text: >-
+      After a loss of packets, a move by CRIU can abort in its freeze, unharmed, if a connection is half closed or two processes share it. Repeat it.
+    scripts: [criu-aborts-at-a-shared-partly-acknowledged-segment]
