@@ -16,3 +16,5 @@
 
 A mapping with more shared pages stays apart, and `TestAWrittenMappingOfAFamilyKeepsALockThatIsTakenAfterTheMove` is expected to fail.
 No call changes the open file of an area, and only a fork shares written pages. So the parent would have to be joined before CRIU forks its children, which takes a change to CRIU. To join it afterwards was the first attempt, which made workers swell.
+
+An independent test found that the 1 MiB was granted to each mapping. A family with 200 small ones outgrew its limit in the restore, and the move aborted (`forked-mappings-outgrow-their-limit`). All of a process's mappings now share it.

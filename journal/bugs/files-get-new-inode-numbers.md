@@ -23,3 +23,5 @@ Each loses the device's number, parts a task's locks from its host's, or adds a 
 
 No search can end the second. Python keeps the two numbers as separate objects, and a program may as well keep their text or their hash. A result of `stat` that is kept to compare has the same bytes as one that is kept for its size,
 so even a search that knew every interpreter would have to refuse most of their programs. Only a copy with the same numbers would do, and that needs each task's files on a file system of their own from the task's start.
+
+The refusal of walks at first kept `find -exec` in a flat directory from moving for as long as its jobs ran (`batch-job-under-find-never-moves`, by an independent test). A walk that is in its first directory has no way back to check, so it moves. With `-xdev` it may then take the directories below for another file system's, as under 0.7.

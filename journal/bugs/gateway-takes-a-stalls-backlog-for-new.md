@@ -32,3 +32,13 @@ An echo of the client's present clock would give it a short round trip. But the 
 - Inward, if the stalled gateway never saw the SYN, and the task has also moved or its agent has restarted (`woken-gateway-that-missed-the-syn-repeats-a-request`). Nobody then knows the segment for a first one. Left to try: carry and save the agent's record of first segments.
 - Outward, if the SYN took another gateway and the task has moved since (`TestAGatewayThatHasStalledSendsNoAcknowledgedSegment`). Left to try: carry the task's unanswered connections.
 - Outward, if the gateway stalls between its last look at the clock and its write. No fix is possible. Whatever it checks, it can stop after the check, and a host that waited for it could not outlast a dead gateway.
+
+**That fix broke three things,** as an independent test found. It marked every segment that a listener could take for a cookie, and the task's agent may drop what is marked.
+
+| Script | What was dropped |
+|---|---|
+| `gateways-stall-hangs-a-cookies-connection` | A bare acknowledgement, which no client repeats. A server that speaks first never did. |
+| `gateways-stall-drops-the-answer-to-a-greeting` | The data behind such an acknowledgement, while that was being looked up |
+| `gateways-stall-drops-a-live-connections-request` | The second segment, after a first of 1 to 3 bytes |
+
+Now only a segment with the very first byte is marked. A bare acknowledgement waits for the backlog's end, and goes unmarked unless data has followed it. Leaving it alone altogether would let it open a finished connection again, for the marked data to fill.

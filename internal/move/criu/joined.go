@@ -59,6 +59,7 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 		return nil, err
 	}
 	childrenOfRoot := sync.OnceValues(func() ([]int, error) { return childrenOf(s.view.tree.Root) })
+	room := uint64(mostUnshared)
 	for _, m := range mappings {
 		holder, isJoined := holders[m.File]
 		if !isJoined {
@@ -69,7 +70,7 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 			return nil, err
 		}
 		if len(children) > 0 && !m.Shared && m.HasOwnPages {
-			isWorth, err := s.isWorthJoining(m)
+			isWorth, err := s.isWorthJoining(m, &room)
 			if err != nil {
 				return nil, err
 			}
@@ -86,18 +87,24 @@ func readJoinedMappings(s subject) (all []joinedMapping, _ error) {
 	return all, nil
 }
 
-// mostUnshared is the bytes by which a family may grow, so that one of its mappings keeps a lock that has yet to be taken.
+// mostUnshared is the bytes by which a family may grow, so that its mappings keep locks that have yet to be taken.
 const mostUnshared = 1 << 20
 
 // isWorthJoining is for a family's private mapping that has been written. Each process would get its own copy of the written pages
-// that they share, so those must be few, unless a lock is held. A copy that has been joined shares none, and so gives the same answer.
-func (s subject) isWorthJoining(m precopy.Mapping) (bool, error) {
+// that they share, so those must be few, unless a lock is held. It takes them from room.
+// A copy that has been joined shares none, and so gives the same answer.
+func (s subject) isWorthJoining(m precopy.Mapping, room *uint64) (bool, error) {
 	locks, err := s.hidden().FileAt(m.File).Locks()
 	if err != nil || locks != nil || s.view.tree.targetOf07 {
 		return locks != nil, err
 	}
 	shared, err := countShared(s.pid, m.Span)
-	return shared*uint64(len(s.view.tree.still)) <= mostUnshared, err
+	growth := shared * uint64(len(s.view.tree.still))
+	if err != nil || growth > *room {
+		return false, err
+	}
+	*room -= growth
+	return true, nil
 }
 
 // countShared returns the bytes of a private mapping's written pages that another process has too.

@@ -2,6 +2,7 @@ package netguest
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -21,21 +22,21 @@ const (
 	stalledAfter = 300 * time.Millisecond
 	// A backlog is read within backlogLasts. An overloaded device is never empty, and what follows has only waited in line.
 	backlogLasts = 100 * time.Millisecond
-	// maxHeldSYNs bounds the SYNs that wait for the end of a backlog. Any others pass unmarked.
-	maxHeldSYNs = 1024
+	// maxHeld bounds the openings that wait for the end of a backlog. Any others pass unmarked.
+	maxHeld = 1024
 )
 
 // A stallWatch follows one queue's turns.
 type stallWatch struct {
 	turned      time.Time
 	backlogEnds time.Time // zero unless the queue is reading the backlog of a stall
-	held        []heldSYN
+	held        []heldOpening
 }
 
-// A heldSYN waits until the rest of the backlog has shown whether its client has repeated it.
-type heldSYN struct {
+// A heldOpening waits until the rest of the backlog has shown whether its client has repeated it, or followed it with data.
+type heldOpening struct {
 	to      addr.ID
-	syn     segment.Segment
+	segment segment.Segment
 	payload []byte
 }
 
@@ -53,35 +54,40 @@ func (s *stallWatch) lateOpening(h *handshakes, packet []byte) (segment.Segment,
 		return segment.Segment{}, false
 	}
 	found, isTCP := segment.Parse(packet)
-	if !isTCP || !found.Has(segment.SYN) && !h.opens(packet) {
+	if !isTCP || found.Has(segment.RST) || !found.Has(segment.SYN) && h.find(found.From(), found.To(), found.Seq()-1) == nil {
 		return segment.Segment{}, false
 	}
 	return found.Clone(), true
 }
 
-// holds takes the first payload of a late opening. It keeps a client's SYN and reports true, or else marks the payload.
+// holds takes the first payload of a late opening. It keeps a client's SYN or bare acknowledgement and reports true, or else marks
+// the payload. The task's agent may drop what is marked, and no client repeats a bare acknowledgement. But that could open a
+// finished connection again for the data behind it, so it makes way for such data.
 func (s *stallWatch) holds(to addr.ID, opening segment.Segment, payload []byte) bool {
-	if opening.Has(segment.ACK) {
+	if opening.Has(segment.ACK) && !opening.Bare() {
+		s.held = slices.DeleteFunc(s.held, func(held heldOpening) bool {
+			return held.segment.Bare() && held.segment.From() == opening.From() && held.segment.To() == opening.To()
+		})
 		wire.SetLateOpening(payload, true)
 		return false
 	}
-	if len(s.held) == maxHeldSYNs {
+	if len(s.held) == maxHeld {
 		return false
 	}
-	s.held = append(s.held, heldSYN{to, opening, bytes.Clone(payload)})
+	s.held = append(s.held, heldOpening{to, opening, bytes.Clone(payload)})
 	return true
 }
 
-// end ends a turn, and returns the SYNs that must now be sent. Linux repeats a SYN on request only if it has not yet repeated
+// end ends a turn, and returns the openings that must now be sent. Linux repeats a SYN on request only if it has not yet repeated
 // it by itself, so only such a SYN is marked.
-func (s *stallWatch) end(now time.Time, h *handshakes, more bool) []heldSYN {
+func (s *stallWatch) end(now time.Time, h *handshakes, more bool) []heldOpening {
 	if s.backlogEnds.IsZero() || more && now.Before(s.backlogEnds) {
 		return nil
 	}
 	due := s.held
 	s.backlogEnds, s.held = time.Time{}, nil
 	for _, held := range due {
-		wire.SetLateOpening(held.payload, !h.isRepeated(held.syn))
+		wire.SetLateOpening(held.payload, held.segment.Has(segment.SYN) && !h.isRepeated(held.segment))
 	}
 	return due
 }

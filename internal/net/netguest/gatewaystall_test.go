@@ -29,8 +29,10 @@ func TestAGatewayMarksTheOpeningsThatWaitedThroughItsStall(t *testing.T) {
 			time.Second, [][]byte{from(2, segment.SYN, 7), from(3, segment.SYN, 7), from(2, segment.SYN, 7)}, []bool{false, true, false},
 		},
 		"the end of a handshake, a first segment and a later one": {
-			stalledAfter, [][]byte{from(1, segment.ACK, 8), from(1, segment.ACK, 8, 'x'), from(1, segment.ACK, 100, 'x')}, []bool{true, true, false},
+			stalledAfter, [][]byte{from(1, segment.ACK, 8), from(1, segment.ACK, 8, 'x'), from(1, segment.ACK, 100, 'x')}, []bool{true, false},
 		},
+		"the end of a handshake alone":  {stalledAfter, [][]byte{from(1, segment.ACK, 8)}, []bool{false}},
+		"a segment after a short first": {stalledAfter, [][]byte{from(1, segment.ACK, 11, 'x')}, []bool{false}},
 	} {
 		h, s, now := new(handshakes), new(stallWatch), time.Unix(1, 0)
 		turn := func(packets ...[]byte) (late []bool) {

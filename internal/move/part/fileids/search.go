@@ -336,7 +336,7 @@ func (f File) isKeptAt(b []byte, at int, cachesStat bool) bool {
 func (f File) isDir() bool { return f.mode&unix.S_IFMT == unix.S_IFDIR }
 
 // isWalkedAt reports whether the directory's ID, at some place, begins the struct stat of an FTSENT. The entry's depth, the
-// length of its name and its state come just before that.
+// length of its name and its state come just before that. A walk in its first directory has no way back to check.
 func (f File) isWalkedAt(b []byte, at int) bool {
 	const depthBefore, lengthBefore, stateBefore = 24, 16, 8
 	const entering, leaving, deepest = 1, 6, 1 << 20 // FTS_D and FTS_DP
@@ -345,7 +345,7 @@ func (f File) isWalkedAt(b []byte, at int) bool {
 	}
 	depth, length := binary.LittleEndian.Uint64(b[at-depthBefore:]), binary.LittleEndian.Uint64(b[at-lengthBefore:])
 	state := binary.LittleEndian.Uint16(b[at-stateBefore:])
-	return depth < deepest && length > 0 && length < unix.PathMax && (state == entering || state == leaving)
+	return depth > 0 && depth < deepest && length > 0 && length < unix.PathMax && (state == entering || state == leaving)
 }
 
 // filledRuns returns the start and end of each run of pages that hold data.
