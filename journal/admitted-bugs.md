@@ -45,7 +45,7 @@ A bug is listed under its row's name, unless the row gives another.
 | suspended-client-blocks-a-restart | [its cause](bugs/client-deletes-a-container-in-a-cold-move.md) | Listed. The script of that name. The task reads as running meanwhile. |
 | hung-new-mover-is-missed | [flaky-tests](flaky-tests.md) | Listed. `hung-new-mover-outlasts-its-agent`: the task was still moving after 40 s. |
 | move-waits-for-containerd | [flaky-tests](flaky-tests.md#a-move-that-waited-two-minutes-for-containerd) | **Not reproduced, and not tried again.** It was seen once, its likely cause is fixed, and some 3,900 tries gave no hang. The other stall was one in 560. |
-| pin-adds-a-wait | [pinned-majority](pinned-majority.md) | Already listed, as `pin-stops-a-sound-majority`. It has since been [fixed](bugs/pin-stops-a-sound-majority.md) for routers that restart. |
+| pin-adds-a-wait | [pinned-majority](pinned-majority.md) | Already listed, as `pin-stops-a-sound-majority`. `returning-replica-waits-for-a-dead-ones-router` still shows it. |
 | finisher-changes-a-call | [its cause](bugs/stop-cuts-a-transfer-short.md#what-remains) | Listed. `finisher-waits-on-a-half-shut-socket`. The timeout and the cancellation were not played. |
 | killed-holder-keeps-a-robust-mutex | [its cause](bugs/move-abandons-a-robust-mutex.md) | Listed. The script of that name. |
 

@@ -209,7 +209,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [On a packaged host, `perch run`, `exec` and `copies` did not find the agent](bugs/packaged-hosts-commands-miss-their-agent.md)
 - [A paused and full stream drops acknowledged messages (open)](bugs/paused-full-stream-drops-acknowledged-messages.md)
 - [A paused task waits for a deleted peer (open)](bugs/paused-task-waits-for-a-deleted-peer.md)
-- [A pin stopped a sound majority (open while its routers are silent)](bugs/pin-stops-a-sound-majority.md)
+- [A pin stops a sound majority (open)](bugs/pin-stops-a-sound-majority.md)
 - [A plan moved a task into an excluded rack](bugs/plan-enters-an-excluded-rack.md)
 - [Between two hops, a pod did not hear from its owner](bugs/pod-between-hops-belongs-to-nobody.md)
 - [A pod's move answered every surprise by deleting the pod](bugs/pod-move-deletes-on-any-surprise.md)
@@ -714,7 +714,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 A node that was cut off, paused or behind acted on what it had heard, or others took its word for the whole.
 
 - [A running client never found the store again](bugs/client-never-finds-the-store-again.md)
-- [Without a majority, a cold move ran its task nowhere (open while a router is away too)](bugs/cold-move-without-a-majority-runs-its-task-nowhere.md)
+- [Without a majority, a cold move runs its task nowhere (open)](bugs/cold-move-without-a-majority-runs-its-task-nowhere.md)
 - [A confirmed naming, repeated, was answered "unknown"](bugs/confirmed-naming-repeats-as-unknown.md)
 - [A host that was cut off while the routers were replaced stalled after the heal](bugs/cut-host-misses-new-routers.md)
 - [A router that is cut off gives a deleted task's address](bugs/cut-off-router-names-a-deleted-task.md)

@@ -94,7 +94,7 @@ On real processes and three busy cores, with one replica dead, a task was create
 | One's uptime jumps by 2 s | 0.5 to 0.9 s |
 | Both reboot, one with an old disk | 0.4 to 0.9 s |
 
-A healthy store sends nothing more. There is one new wait: a member dies, an outsider returns, and over half of the witnesses are gone too, and have [not restarted](bugs/pin-stops-a-sound-majority.md). A vouch ends that, and loses nothing unless they were only cut off, and a member later has an old disk.
+A healthy store sends nothing more. There is one new wait: a member dies, an outsider returns, and over half of the witnesses are gone too. A vouch ends that, and loses nothing unless they were only cut off, and a member later has an old disk.
 
 `one-dead-and-one-rebooted` and `one-dead-and-one-clock-that-jumps` still fail, since their second fault follows the first within half a second, before there is a pin.
 

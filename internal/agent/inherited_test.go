@@ -1,14 +1,12 @@
 package agent
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 // frozenFor returns the freeze that a host tells the store of.
@@ -101,34 +99,4 @@ func TestAFollowersWordStartsNoStoppedTask(t *testing.T) {
 	if !guest.running {
 		t.Error("it does not run on the leader's word")
 	}
-}
-
-func TestWithoutALeaderAStoppedTaskStartsOnTheWordOfEveryRouter(t *testing.T) {
-	r := newRig(t)
-	r.freezeUntil(wire.StepRestored)
-	r.onlyFollowers, r.listingRouters = true, []addr.Locator{router1}
-	r.outage(hostA, time.Second, r.now, true)
-	guest := r.hosts[hostA].guests[mover.ID]
-	r.run(10 * time.Second)
-	if guest.running {
-		t.Fatal("it runs, though the other router may know that its host was given up")
-	}
-	r.listingRouters = []addr.Locator{router1, router2}
-	r.run(time.Second)
-	if !guest.running {
-		t.Error("it does not run, though every router lists its host")
-	}
-}
-
-func TestWithoutAMajorityAStoppedTaskStartsBesideADeadRouter(t *testing.T) {
-	r := newRig(t)
-	r.freezeUntil(wire.StepRestored)
-	r.onlyFollowers, r.listingRouters = true, []addr.Locator{router1}
-	r.outage(hostA, time.Second, r.now, true)
-	r.run(time.Minute)
-	var symptom error
-	if !r.hosts[hostA].guests[mover.ID].running {
-		symptom = errors.New("the task runs on neither host")
-	}
-	known.Fails(t, "cold-move-without-a-majority-runs-its-task-nowhere", symptom)
 }

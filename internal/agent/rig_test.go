@@ -44,8 +44,6 @@ type rig struct {
 	lose func(from, to addr.Locator, m wire.Message) bool
 	// onlyFollowers has no replica vouch that its verdict is current.
 	onlyFollowers bool
-	// listingRouters say that they serve, and list whichever host asks.
-	listingRouters []addr.Locator
 	// perChunk is how long a chunk of state takes of the one link that they all share, which is busy until linkFree.
 	perChunk time.Duration
 	linkFree time.Time
@@ -139,9 +137,7 @@ func (h link) Send(to addr.Locator, m wire.Message) {
 	case m.Type() == wire.TypeHello: // answered at once, and kept out of what tests look at
 		question := m.(*wire.Hello)
 		listed := &wire.Hello{Incarnation: question.Incarnation, Verdict: wire.Listed, Supports: version.Latest}
-		if slices.Contains(r.listingRouters, to) {
-			listed.Verdict, listed.Nonce = wire.NoVerdict, question.Nonce
-		} else if !r.onlyFollowers {
+		if !r.onlyFollowers {
 			listed.Nonce = question.Nonce
 		}
 		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(to, h.self, listed) }}, r.now)

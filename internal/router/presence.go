@@ -32,21 +32,11 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 		c.sender.Send(from, fence)
 	} else {
 		c.directMissed(from, m.Incarnation)
-		reply := &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest}
-		if m.Nonce != 0 && !m.Old && c.lists(now, from, m.Incarnation) {
-			reply.Nonce = m.Nonce
-		}
-		c.sender.Send(from, reply)
+		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest})
 		if c.zone != "" && slices.Contains(c.Replicas(), from) {
 			c.sender.Send(from, &wire.Zone{Name: []byte(c.zone)})
 		}
 	}
-}
-
-// lists reports whether the router serves, and its table has a host at an address, and is no older than that incarnation.
-func (c *Core) lists(now time.Time, at addr.Locator, incarnation uint64) bool {
-	_, listed := slices.BinarySearch(c.state.Hosts(), at)
-	return listed && incarnation <= uint64(c.state.Revision()) && !c.state.MissedHost(at, incarnation) && c.modeAt(now) == Serving
 }
 
 // directMissed names the replicas to a host that a census missed, since the store may have been restored elsewhere.

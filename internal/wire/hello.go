@@ -35,8 +35,7 @@ type Hello struct {
 	// Supports, in a reply of a replica or a router, is its release.
 	Supports version.Number
 	// Nonce, in a question, asks for a verdict that reflects every commit before it. Only the leader gives one, and
-	// repeats the Nonce. Any other verdict may be stale. A router gives no verdict, and repeats the Nonce if it serves and
-	// lists the host. Release 0.7 ignores it.
+	// repeats the Nonce. Any other verdict may be stale. Release 0.7 ignores it.
 	Nonce uint64
 }
 

@@ -1,4 +1,4 @@
-# Without a majority, a cold move ran its task nowhere (open while a router is away too)
+# Without a majority, a cold move runs its task nowhere (open)
 
 **Found by** an independent test of the operator's tools. Release 0.7 does not have it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Since [the fix for a given-up source](given-up-source-of-a-cold-move-starts-its-copy.md), such a task waits for the store's word that its host is still listed.
 
-**Fix.** After 2 s without that word, the agent asks the routers too. One that serves and lists the host repeats the question's nonce, and one that knows better fences it. The task starts once every router has answered one round.
+**A cure that was undone,** in b1217507. After 2 s without that word, the agent asks the routers too. One that serves and lists the host repeats the question's nonce, and one that knows better fences it. The task starts once every router has answered one round.
 For a second copy to start, the store must then have given the host up while it reached no router. The guarantees allow that of a host which was wrongly stated to be off.
 
 | Not chosen | Why |
@@ -14,9 +14,9 @@ For a second copy to start, the store must then have given the host up while it 
 | The word of a replica that has no leader, or of one router | A rack that is cut off with its own replica or router is just when a host is stated to be off. |
 | A timeout | The same, with no witness at all. |
 
-**Cost.** Without a leader the task starts 2 s later than in 0.7.
+**Why it was undone.** An independent test got two copies on one storage by it (`cut-off-routers-start-a-given-up-copy`). One cut had the source and every router on its small side, and the host was truly off when it was stated to be. Routers go on serving without a leader, and `host off` needs none of them.
+Two copies are worse than none, so the task waits for a leader again.
 
-**Tests.** `cold-move-without-a-majority-runs-its-task-nowhere`, `TestWithoutALeaderAStoppedTaskStartsOnTheWordOfEveryRouter` and `TestARouterVouchesOnlyForAHostThatItLists`.
+**Left to try.** Let `host off` of an open cold move's source commit only once a router knows. A silent router would still make the task wait: the host then hears the same as if that router and a majority had started the task elsewhere.
 
-**What is left.** If a router is silent as well, the task waits for that one or for a leader. The host hears the same as if that router and a majority were only cut off, and had started the task elsewhere.
-Two copies on one storage are worse than none. `TestWithoutAMajorityAStoppedTaskStartsBesideADeadRouter` is expected to fail.
+**Test.** `cold-move-without-a-majority-runs-its-task-nowhere` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Not chosen.** To start it anyway after some seconds. A host that was stated to be off is often one that cannot reach the store.
 
-**Cost.** If the agent restarts in a cold move while the store has no leader, the task stays stopped until there is one, or [every router answers](cold-move-without-a-majority-runs-its-task-nowhere.md).
+**Cost.** If the agent restarts in a cold move while the store has no leader, the task stays stopped until there is one.
 
 **Tests.** The script, and `TestARecoveredSourceStartsAStoppedTaskOnlyIfTheStoreStillListsIt`.

@@ -7,7 +7,7 @@ The agent came back, heard from that follower that it was still listed, and star
 
 **Cause.** A fence is right however old the state behind it is, so any replica may give one. `Listed` is right only if the state is current, and the agent took that from any replica too.
 
-**Fix.** The agent's `Hello` has a nonce. Only the leader repeats it, after a read that a majority has confirmed. No other answer of a replica starts the task.
+**Fix.** The agent's `Hello` has a nonce. Only the leader repeats it, after a read that a majority has confirmed. The task starts only on such an answer.
 
 **Not chosen.** `Listed` from a majority needs no new field, but followers apply a commit some time after the leader has confirmed it.
 

@@ -312,9 +312,8 @@ bugs:
   - name: pin-stops-a-sound-majority
     kind: crash or hang
     text: >-
-      Two sound replicas of three wait for a vouch if one was briefly away, and the third then died while most routers stay down. Start those routers again at their addresses.
-    tests:
-      - {package: internal/store/replica, name: TestAPinWithSilentWitnessesStopsNoSoundMajority}
+      Two sound replicas of three can wait for a vouch if one was briefly away, and the third died as the routers restarted or stay down, or has a full disk after a power cut.
+    scripts: [returning-replica-waits-for-a-dead-ones-router, power-cut-with-a-pin-waits-for-a-full-disk]
   - name: suspended-client-blocks-a-restart
     kind: crash or hang
     text: >-
@@ -671,9 +670,8 @@ bugs:
   - name: cold-move-without-a-majority-runs-its-task-nowhere
     kind: other promise
     text: >-
-      If a source's agent restarts in a cold move's stop while it reaches no leader, and some router is silent too, the task stays stopped until one of them answers.
-    tests:
-      - {package: internal/agent, name: TestWithoutAMajorityAStoppedTaskStartsBesideADeadRouter}
+      If a source's agent restarts in a cold move's stop while it reaches no leader, the task stays stopped until one answers. Nothing is lost.
+    scripts: [cold-move-without-a-majority-runs-its-task-nowhere]
   - name: criu-aborts-at-a-shared-partly-acknowledged-segment
     kind: other promise
     text: >-

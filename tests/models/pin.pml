@@ -122,8 +122,7 @@ inline lead() {
 	if
 	:: (quorum & best.members) != best.members ->
 #ifndef NO_WITNESS
-		/* A later run's answer shows that the witness has ended, and so needs no record. */
-		if :: has(named, best.pin) -> broken = broken | 1 << best.pin :: else fi;
+		if :: has(named, best.pin) -> broken = broken | 1 << best.pin :: else -> goto done fi;
 #endif
 		best.phase = none; best.members = 0; best.pin = 0
 	:: else ->
@@ -172,7 +171,7 @@ end:	do
 #endif
 		:: else
 		fi;
-		clear(best); quorum = 0; reached = 0; term = 0; i = 0
+done:		clear(best); quorum = 0; reached = 0; term = 0; i = 0
 	}
 	:: atomic {
 		select (r : 0 .. 2);

@@ -92,7 +92,7 @@ type Keeper struct {
 	count    *count // nil outside a census
 
 	storeQuestion timer.Timer // pending while a task awaits the store
-	standing      standing
+	storeNonce    uint64      // of those questions, drawn for the first
 
 	checkpoints map[addr.ID]*checkpoint
 	peerings    peering.Set
@@ -138,7 +138,7 @@ func (k *Keeper) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Account:
 		k.receiveAccount(now, m)
 	case *wire.Hello:
-		k.receiveHello(now, from, m)
+		k.receiveHello(now, m)
 	}
 }
 

@@ -124,7 +124,6 @@
 //     that it is broken, and it binds no longer. The roster changes only while there is no pin.
 //
 // A witness keeps its record in memory. One that restarts is another witness, and the leader replaces the pin.
-// The process that has ended can no longer call the pin whole, so its successor's record counts towards a break.
 //
 // # Histories
 //

@@ -59,7 +59,6 @@ func (c *Core) reviewPin() {
 	if pin.Phase == roster.Unpinned {
 		return
 	}
-	c.witnesses.meet(pin)
 	members := c.lastRoster()
 	_, returned := members.First(func(m roster.Member) bool { return m.Seated() && !pin.Has(m.Address) && c.alive(m) })
 	v := c.survey()
@@ -67,7 +66,7 @@ func (c *Core) reviewPin() {
 	if returned && members.Majority(c.alive) || vouched || pin.Phase == roster.Ending {
 		c.witnesses.breaking = max(c.witnesses.breaking, pin.Number)
 	}
-	if vouched || c.isBroken(pin) {
+	if vouched || c.witnesses.haveBroken(pin) {
 		c.logger.Info("commits no longer need all of the pinned replicas", "pinned", list(pin.Members), "vouched", vouched)
 		c.pinning.broken = pin
 	}

@@ -33,13 +33,6 @@ func (w *world) addRouters(n int) (routers []*router) {
 
 func (r *router) restart() { r.process, r.broken = r.process+1, 0 }
 
-// vanish has the router reach no replica, and its process run on for all that they know.
-func (r *router) vanish() {
-	for _, n := range r.w.nodes {
-		r.cut[n] = true
-	}
-}
-
 // pass carries a datagram between the router and a replica. A few come very late.
 func (r *router) pass(n *node, arrive func()) {
 	w := r.w
@@ -249,7 +242,7 @@ func TestAReplicaOutsideAPinLeadsNobody(t *testing.T) {
 	era := members[0].base.Era
 	powerOff(w.nodes...)
 	for _, r := range routers {
-		r.vanish()
+		r.restart()
 	}
 	w.drop = func(_, _ *node, m message) bool { return isRaft(m) }
 	start(w.nodes...)
@@ -288,8 +281,8 @@ func TestAPinWithNoWitnessLeftWaitsForAMemberOrAVouch(t *testing.T) {
 	for _, vouch := range []bool{false, true} {
 		w, routers, members, absent := pinnedWorld(t, 3)
 		crash(members[1])
-		routers[0].vanish()
-		routers[1].vanish()
+		routers[0].restart()
+		routers[1].restart()
 		start(absent...)
 		w.wantNoCommit()
 		absent[0].wantWaiting("pinned", members[1].address.String(), "vouch")
@@ -300,41 +293,6 @@ func TestAPinWithNoWitnessLeftWaitsForAMemberOrAVouch(t *testing.T) {
 		}
 		w.wantCommitWithin(2 * time.Second)
 	}
-}
-
-func TestRestartedWitnessesStopNoSoundMajority(t *testing.T) {
-	for _, replicas := range []int{3, 4, 5} {
-		w, routers, members, absent := pinnedWorld(t, replicas)
-		old := members[0].data.Clone()
-		crash(members[1])
-		for _, r := range routers {
-			r.restart()
-		}
-		start(absent...)
-		w.wantCommitWithin(2 * time.Second)
-
-		powerOff(w.nodes...)
-		members[0].data = old
-		start(members...)
-		w.wantNoCommit()
-	}
-}
-
-// The answers are those of the processes before the witnesses, which had recorded the break of an earlier pin with that number.
-func TestLateAnswersOfEarlierRoutersBreakNoPin(t *testing.T) {
-	w, _, _ := runningWorld(t, 3)
-	routers, members, absent := w.addRouters(3), w.nodes[:2], w.nodes[2]
-	survivor, nonce := members[0], members[0].nonce()
-	crash(absent)
-	w.awaitPin(members)
-	crash(members[1])
-	for _, r := range routers {
-		r.vanish()
-		late := PinAnswer{Process: r.process - 1, Broken: survivor.lastPin().Number, Nonce: nonce}
-		survivor.do(0, func() { survivor.HearPinAnswer(w.now, r.address, late) })
-	}
-	start(absent)
-	w.wantNoCommit()
 }
 
 func TestAPinFollowsTheRouters(t *testing.T) {

@@ -289,7 +289,7 @@ func (c *Core) makePlan(v *survey) {
 	default:
 		next.era = c.nextEra(above, v.best)
 		*p = next
-		c.witnesses.rounds++
+		c.witnesses.plans++
 	}
 }
 

@@ -33,9 +33,7 @@ type PinAnswer struct {
 type witnesses struct {
 	answers  []witnessAnswer // the last of each router, in order of address
 	breaking uint64
-	// rounds counts this run's plans, and the pins that it has met. met is the last of those.
-	rounds uint64
-	met    roster.Pin
+	plans    uint64 // how many this run has made
 }
 
 type witnessAnswer struct {
@@ -45,16 +43,7 @@ type witnessAnswer struct {
 }
 
 // nonce changes with each plan, so an answer that has it was given after all of the plan's members had stopped.
-// It also changes with each pin, so such an answer was given after that pin's witnesses were chosen.
-func (c *Core) nonce() uint64 { return c.run + c.witnesses.rounds }
-
-// meet notes the pin that binds this replica.
-func (w *witnesses) meet(pin roster.Pin) {
-	if !pin.Is(w.met) {
-		w.met = pin
-		w.rounds++
-	}
-}
+func (c *Core) nonce() uint64 { return c.run + c.witnesses.plans }
 
 // PinQuestion returns what to ask a router that has just been heard, if anything. A healthy store asks nothing.
 func (c *Core) PinQuestion(router addr.Locator) (q PinQuestion, ok bool) {
@@ -92,20 +81,8 @@ func (w *witnesses) count(pin roster.Pin, match func(witnessAnswer) bool) (n int
 	return n
 }
 
-// isBroken reports whether enough witnesses will never again say that the pin, which this replica has met, is whole. Such a
-// witness has recorded the break, or has ended: another process has answered at its address since it was chosen.
-func (c *Core) isBroken(pin roster.Pin) bool {
-	n := 0
-	for _, witness := range pin.Witnesses {
-		i, heard := c.witnesses.find(witness.Address)
-		if !heard {
-			continue
-		}
-		if a := c.witnesses.answers[i]; a.broken >= pin.Number && (a.Witness == witness || a.nonce == c.nonce()) {
-			n++
-		}
-	}
-	return n >= pin.ToBreak()
+func (w *witnesses) haveBroken(pin roster.Pin) bool {
+	return w.count(pin, func(a witnessAnswer) bool { return a.broken >= pin.Number }) >= pin.ToBreak()
 }
 
 // seemsWhole keeps replicas from giving up their ids for a pin that they could not use.
