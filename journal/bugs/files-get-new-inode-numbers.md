@@ -25,3 +25,11 @@ No search can end the second. Python keeps the two numbers as separate objects, 
 so even a search that knew every interpreter would have to refuse most of their programs. Only a copy with the same numbers would do, and that needs each task's files on a file system of their own from the task's start.
 
 The refusal of walks at first kept `find -exec` in a flat directory from moving for as long as its jobs ran (`batch-job-under-find-never-moves`, by an independent test). A walk that is in its first directory has no way back to check, so it moves. With `-xdev` it may then take the directories below for another file system's, as under 0.7.
+
+That test found three more:
+
+| Script | Cause | Outcome |
+|---|---|---|
+| `large-tail-lengthens-its-freeze` | The freeze read the whole heap of any `tail`, which took over 600 ms for 700 MB. | It reads the first 4 MiB, since `tail` makes its records before it reads any data. |
+| `walk-that-begins-in-the-copy-is-cut-short` | In a directory of 10,000 files, the heap of `find` was over the freeze's budget of 2 MiB, and was skipped. | The heaps of `find`, `du` and `rm` have a budget of their own, of 64 MiB. That can add about 30 ms to a freeze. |
+| `walk-that-follows-links-skips-directories` | `find -L` keeps no directory open, and the search knows only the numbers of open files. With `-xdev` it then takes each later directory for another file system's, and exits with 0. | Open. To search a walker's heap for the device alone has not been tried. |

@@ -52,3 +52,8 @@ The harm is done inside the task's `mmap`, which sees a flag on the neighbour th
 
 To leave unwritten areas unregistered does not help. Their parts are then written while no neighbour's flags agree, and each takes an `anon_vma` of its own.
 Nor can the target mend it, since nothing in the source says any longer that the parts were one mapping.
+
+## A mapping past its file's end
+
+An independent test of files found that the fix for a file's pieces sent some tasks to CRIU. The standby wrote the mapping's last page to give it an `anon_vma`, which fails with `EFAULT` past the file's end.
+It now writes the first page, and accepts a failure, since no page has data then. The script is `standby-fails-at-a-divided-mapping-past-its-files-end`.

@@ -17,3 +17,8 @@ so the target also tries to link the root directory there, which always fails. I
 **Cost.** A round trip or two in the freeze for each 16 cached names. The freeze still drops all names, and so still waits, if other programs on the target have cached over 4,096 below the task's own directory during the copy, or if the kernel cannot list them.
 
 **Tests.** The script of this name, and `TestAFreezeLeavesANeighboursPartOfAShareAlone`. `TestAFreezeLeavesANeighbourAloneAfterManyLookups` is expected to fail. NFS was only read, since the test machines' kernel lacks it.
+
+## A program's names beside its volume
+
+An independent test of files found that this fix left a program with stale names. A program sees the whole share, and after a move it missed its own rename in a spool beside its volume. Dropping all names had covered that.
+For a program, the target now lists and refreshes the names of the whole mount, so the two limits count its neighbours' names too. The script is `moved-program-reads-a-stale-name-beside-its-volume`.

@@ -64,7 +64,7 @@ These differ from a call that was never stopped:
 - A socket's timeout begins again at the stop.
 - Control data for TCP is given again with the rest, so a program that asks for a timestamp gets up to three.
 - A Unix socket that is shut down in only one direction does not wake `ppoll`, so its sender waits until the peer reads or closes.
-- `ppoll` holds only the descriptor's number. So [most sends of a process with threads now leave it out](finisher-sends-to-the-next-connection.md), which mends the last point for them too.
+- `ppoll` holds only the descriptor's number. So [most Unix sends of a process with threads now leave it out](finisher-sends-to-the-next-connection.md), which mends the last point for them too.
 - A cancellation that arrives in the few instructions between two calls skips the cleanups that rely on unwinding.
 - Unwinders no longer know the vDSO's last function, whose row the gate has taken.
 

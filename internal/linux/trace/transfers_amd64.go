@@ -208,7 +208,8 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	if !t.isOutput && option(unix.SO_RCVLOWAT) > 1 { // Too few bytes may remain to make it ready.
 		r = readiness{}
 	}
-	if t.isOutput && t.sendsAtOnce(tid) {
+	isUnix := option(unix.SO_DOMAIN) == unix.AF_UNIX
+	if t.isOutput && isUnix && t.sendsAtOnce(tid) { // TCP's would take a reset's error, which its first call would have left.
 		r = readiness{}
 	}
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, timeoutName)
@@ -217,8 +218,7 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	}
 	r.timeout = unix.NsecToTimespec(timeout.Nano())
 	isStream := option(unix.SO_TYPE) == unix.SOCK_STREAM && option(unix.SO_PROTOCOL) != unix.IPPROTO_SCTP // SCTP keeps its messages apart.
-	isUnix := option(unix.SO_DOMAIN) == unix.AF_UNIX
-	if isUnix { // Its control data goes with the first byte, whereas TCP's is for all of them.
+	if isUnix {                                                                                           // Its control data goes with the first byte, whereas TCP's is for all of them.
 		t.control = buffer{}
 	}
 	if !t.isOutput && t.flags&unix.MSG_PEEK != 0 {
@@ -229,7 +229,7 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 	return r, isStream && (!isUnix || !t.hasControlRoom) // Without that room, the rest would drop any descriptors that come with it.
 }
 
-// sendsAtOnce reports whether the rest of a send must wait in the call itself, which holds its socket as the first call did.
+// sendsAtOnce reports whether the rest of a send to a Unix socket must wait in the call itself, which holds its socket as the first call did.
 // ppoll holds only the number, which another thread may close and give to the next connection.
 //
 // A call that has yet to send a byte raises SIGPIPE where the first would have returned its count, so that signal must be harmless.

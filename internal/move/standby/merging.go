@@ -126,7 +126,12 @@ func (f family) mapAsOne(t *Standby, fd int) {
 	whole = whole.opened()
 	whole.Flags &^= vmLocks
 	mapArea(t, whole, fd)
-	giveAnonVMA(t, whole)
+	if fd == noFile {
+		giveAnonVMA(t, whole)
+	} else { // Any page may lie past the file's end. If the first does, none has data, and the failure costs nothing.
+		t.stub.expect(anyOutcome, unix.SYS_MADVISE, whole.Start, pageSize, unix.MADV_POPULATE_WRITE)
+		t.stub.add(unix.SYS_MADVISE, whole.Start, whole.Size(), dropPages)
+	}
 	for _, a := range f {
 		advise(t, a, whole.Flags)
 		protect(t, a)

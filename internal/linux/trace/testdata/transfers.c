@@ -243,7 +243,7 @@ static const char *replace_connection(struct transfer *t) {
 	return !unread_bytes(next[0]) == t->is_input ? "it has used the next connection" : 0;
 }
 
-static const char *replaced_send(void) { return replace_connection(&(struct transfer){"", tcp_pair, by_send}); }
+static const char *replaced_send(void) { return replace_connection(&(struct transfer){"", unix_pair, by_send}); }
 static const char *replaced_write(void) { return signal(SIGPIPE, SIG_IGN), replace_connection(&(struct transfer){"", unix_pair, by_write}); }
 static const char *replaced_recv(void) { return replace_connection(&(struct transfer){"", unix_pair, by_recv, 1}); }
 

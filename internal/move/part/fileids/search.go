@@ -48,6 +48,9 @@ type Evidence struct {
 // files are small beside data.
 type Budget struct{ Shared, Heaps uint64 }
 
+// walkersBudget is for the heaps of find, du and rm, which take about 30 MiB in a very large directory.
+const walkersBudget = 64 << 20
+
 // A Search is of one task. Its processes may be running.
 type Search struct {
 	PIDs   []int
@@ -62,6 +65,8 @@ type Search struct {
 	buffer            []byte
 	// cachesStat has the processes in whose heaps a struct stat means nothing.
 	cachesStat map[int]bool
+	// isWalker has those that run find, du or rm.
+	isWalker map[int]bool
 }
 
 // Run returns the first evidence that it finds, or nil.
@@ -86,7 +91,9 @@ func (s *Search) Run() (*Evidence, error) {
 			return found, err
 		}
 	}
-	for _, a := range within(heaps, s.Budget.Heaps) {
+	walkers := slices.DeleteFunc(slices.Clone(heaps), func(a area) bool { return !s.isWalker[a.pid] })
+	others := slices.DeleteFunc(heaps, func(a area) bool { return s.isWalker[a.pid] })
+	for _, a := range slices.Concat(within(walkers, walkersBudget), within(others, s.Budget.Heaps)) {
 		if found, err := s.searchHeap(a); found != nil || err != nil && !hasVanished(err) {
 			return found, err
 		}
@@ -128,13 +135,14 @@ func (s *Search) listAreas() (shared, heaps []area, _ error) {
 		offset, size uint64
 	}
 	seen := map[part]bool{}
-	s.cachesStat = map[int]bool{}
+	s.cachesStat, s.isWalker = map[int]bool{}, map[int]bool{}
 	for _, pid := range s.PIDs {
 		areas, err := namedAreasOf(pid)
 		if err != nil && !hasVanished(err) {
 			return nil, nil, err
 		}
 		s.cachesStat[pid] = slices.ContainsFunc(areas, area.isPerl)
+		s.isWalker[pid] = slices.ContainsFunc(areas, area.isWalker)
 		for _, a := range areas {
 			if a.name == "[heap]" && a.writable && hasFile[pid] {
 				heaps = append(heaps, a)
@@ -151,6 +159,11 @@ var perlName = regexp.MustCompile(`/(lib)?perl[0-9.]*(-[\w-]+)?(\.so[0-9.]*)?( \
 
 // isPerl reports whether the area is of Perl's interpreter, which keeps its last struct stat in the heap, as the handle `_`.
 func (a area) isPerl() bool { return strings.Contains(a.name, "perl") && perlName.MatchString(a.name) }
+
+// isWalker reports whether the area is of the program find, du or rm.
+func (a area) isWalker() bool {
+	return slices.Contains([]string{"find", "du", "rm"}, filepath.Base(a.name))
+}
 
 // within returns the smallest areas that fit a budget.
 func within(all []area, budget uint64) []area {

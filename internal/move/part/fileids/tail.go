@@ -22,6 +22,9 @@ type Followed struct {
 // In tail's struct File_spec, the ID is followed by the file's mode, three flags, and the descriptor.
 const tailModeOffset, tailFDOffset, tailRecordSize = idSize, idSize + 8, idSize + 12
 
+// tailsFirstBytes is how much of its heap is searched. tail makes its records before it reads any data, which can be large.
+const tailsFirstBytes = 4 << 20
+
 // FindFollowed takes a process of tail's that cannot run, and its descriptors. It believes a record only if that has the ID, the
 // type and the number of one of those.
 func FindFollowed(pid int, files []File) (all []Followed, _ error) {
@@ -38,10 +41,13 @@ func FindFollowed(pid int, files []File) (all []Followed, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	left := uint64(tailsFirstBytes)
 	for _, a := range areas {
-		if a.name != "[heap]" {
+		if a.name != "[heap]" || left == 0 {
 			continue
 		}
+		a.end = min(a.end, a.start+left)
+		left -= a.size()
 		runs, err := a.filledRuns()
 		if err != nil {
 			return nil, err

@@ -52,12 +52,13 @@ const fewNames, mostNames = 256, 4096
 // has always seen its own writes, but this machine may remember a name or a size from before them.
 func (r *Receiver) forgetCached() error {
 	var stale []cachedName
+	listed := map[string]bool{}
 	for _, p := range r.places {
 		if !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) || p.isThinned && !r.final {
 			continue
 		}
 		p.isThinned = true
-		names, err := r.thinCache(p)
+		names, err := r.thinCache(p, listed)
 		if err != nil {
 			return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
 		}
@@ -76,8 +77,9 @@ func (r *Receiver) forgetCached() error {
 	return nil
 }
 
-// thinCache drops the names that are cached for a shared place if they are too many, and returns those that stay.
-func (r *Receiver) thinCache(p *place) (all []cachedName, _ error) {
+// thinCache drops the names that are cached for a shared place if they are too many, and returns those that stay. It passes
+// over the directories that are listed already.
+func (r *Receiver) thinCache(p *place, listed map[string]bool) (all []cachedName, _ error) {
 	mounts, err := r.mounts()
 	if err != nil {
 		return nil, err
@@ -90,19 +92,27 @@ func (r *Receiver) thinCache(p *place) (all []cachedName, _ error) {
 	if !cachesByTime(mount.FSType) {
 		return nil, nil
 	}
+	dir := p.path
+	if r.task.Recorder != nil { // A program sees the whole share, and nothing records which part it uses.
+		dir = mount.Mountpoint
+	}
+	if listed[dir] {
+		return nil, nil
+	}
+	listed[dir] = true
 	limit := fewNames
 	if r.final {
 		limit = mostNames
 	}
-	names, err := inodes.CachedNames(p.path, limit)
+	names, err := inodes.CachedNames(dir, limit)
 	if err != nil || len(names) >= limit {
 		if err := dropNames(mount.Mountpoint); err != nil {
 			return nil, err
 		}
-		names, _ = inodes.CachedNames(p.path, math.MaxInt) // These are in use. If they cannot be listed, they stay until their timeout.
+		names, _ = inodes.CachedNames(dir, math.MaxInt) // These are in use. If they cannot be listed, they stay until their timeout.
 	}
 	for _, name := range append(names, ".") {
-		all = append(all, cachedName{filepath.Join(p.path, name), top, strings.HasPrefix(mount.FSType, "fuse")})
+		all = append(all, cachedName{filepath.Join(dir, name), top, strings.HasPrefix(mount.FSType, "fuse")})
 	}
 	return all, nil
 }
