@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/linux/hidden"
+	"perch.example/perch/internal/linux/sockets"
 	"perch.example/perch/internal/move/part/datagrams"
 	"perch.example/perch/internal/move/part/udpports"
 )
@@ -154,7 +155,8 @@ func (u *udpSocket) start(fd, own int) error {
 		}
 	}
 	if !u.Remote.Addr().Unmap().IsUnspecified() {
-		if err := unix.Connect(own, socketAddress(u.Family, u.Remote)); err != nil {
+		connect := func() error { return unix.Connect(own, socketAddress(u.Family, u.Remote)) }
+		if err := sockets.Untranslated(own, connect); err != nil { // Naming a Service's backend would cost it that Service's mark.
 			return refuse("descriptor %d cannot be connected to %v: %v", fd, u.Remote, err)
 		}
 	}
