@@ -13,3 +13,6 @@
 **Cost.** The caller's move aborts as `deadline_near`, and the task goes where the drain chooses.
 
 **Tests.** The script of this name, `TestADeadlineTakesBackASchedulersMoveOnlyIfItCanReplaceIt`, and `TestADeadlineFindsItsWayAmongBadTargets` in the simulation.
+
+**That fix at first took back too much,** as an independent test found (`deadline-takes-back-a-move-that-it-cannot-replace`). A drain whose only target did not answer the source took back 37 moves by hand. A target that is out of reach no longer counts.
+A move that is open before the drain has tried its target is still taken back once, since nothing yet speaks against that target.

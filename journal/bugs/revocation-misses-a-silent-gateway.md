@@ -19,3 +19,6 @@ The refusal beside a stopped agent once looked the host up only by its own name,
 
 **What is left.** Revoking a retired host spares a gateway that registered after it. The store has the same records as for a reinstalled successor, and retiring the old host is how an operator says that it is one.
 `TestRevokingARetiredHostEndsItsGatewaysCertificate` is expected to fail.
+
+**That fix could stop a sound machine,** as an independent test found. A gateway without root has no identity to compare. If it was off, and a spare had once had its address, the spare's revocation took it along, and with it the running agent that shared its certificate.
+A certificate is now spared if any host that has it runs, was last elsewhere, or is known to be on another machine (`revoking-a-spare-stops-the-machine-that-has-its-address-back`, `revocation-shuts-out-a-sound-machine-by-its-gateway`).

@@ -300,7 +300,7 @@ func (r *drainer) mayReplace(mv *state.Move, cold bool) bool {
 	}
 	to, refusal := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool {
 		room := r.roomOf(h)
-		return h.ID == mv.To || room == nil || room.free.Holds(a.AtTarget(cold))
+		return h.ID == mv.To || !r.outOfReach(t.Task, h.ID) && (room == nil || room.free.Holds(a.AtTarget(cold)))
 	}, nil)
 	return to != nil || refusal.Reason == state.Overloaded
 }

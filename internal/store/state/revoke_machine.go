@@ -99,13 +99,16 @@ func (m *Machine) mayHaveCertificateBeside(h, named *Host, revoked []*Host) bool
 		h.Member == "" || m.shutOut(h.Member) || slices.Contains(revoked, h) {
 		return false
 	}
-	differs := func(own *Host) bool {
-		return ipOf(own.Locator) == ipOf(h.Locator) && comparableMachines(own.machine, h.machine) && own.machine != h.machine
-	}
-	runsElsewhere := func(other *Host) bool {
-		return !other.Off && other.Member == h.Member && ipOf(other.Locator) != ipOf(h.Locator)
-	}
-	return !slices.ContainsFunc(revoked, differs) && !slices.ContainsFunc(m.hosts, runsElsewhere)
+	// A certificate is one machine's, so any host that has it may show which.
+	return !slices.ContainsFunc(m.hosts, func(fellow *Host) bool {
+		if fellow.Member != h.Member || slices.Contains(revoked, fellow) {
+			return false
+		}
+		differs := func(own *Host) bool {
+			return ipOf(own.Locator) == ipOf(h.Locator) && comparableMachines(own.machine, fellow.machine) && own.machine != fellow.machine
+		}
+		return !fellow.Off && !fellow.Unreachable || ipOf(fellow.Locator) != ipOf(h.Locator) || slices.ContainsFunc(revoked, differs)
+	})
 }
 
 // DoubtsMachine refuses to revoke a host that is silent or off, while another at its address may be on its machine or on a
