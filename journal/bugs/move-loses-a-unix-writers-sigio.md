@@ -16,7 +16,7 @@ The script passed under both engines. The wrong guess was that one `SIGIO` too m
 **Fix.** The source reads the socket's own flag, `SOCKWQ_ASYNC_NOSPACE`, and the target acts only if that was set (`sockets.TurnWriterAway`). It shrinks the buffer, and makes the write that cannot succeed, or a poll for datagrams and packets.
 The mover never sends a signal itself. A standby does this while a parent's guests are still open, and before the comparison. CRIU's queue [keeps its writes apart](move-times-out-a-write-to-a-slow-reader.md), so it takes as much room as the source's.
 
-Linux also sets the flag when a stop interrupts a blocked write. So it is not carried for a socket without `O_NONBLOCK` whose process neither blocks nor catches `SIGIO`, which might die of it.
+Linux also sets the flag when a stop interrupts a blocked write. So it is not carried for a socket without `O_NONBLOCK` whose owner neither blocks nor catches its signal, which might die of it.
 
 **Cost.** A few calls for each Unix socket with `O_ASYNC`. A move aborts if a waiting writer has too little queued to fill the smallest buffer, of 4,608 bytes, which takes a `SO_SNDBUF` under about 9 KiB. A target of 0.7 still loses the flag.
 

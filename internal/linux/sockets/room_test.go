@@ -57,19 +57,31 @@ func TestAWriterThatWasTurnedAwayHearsOfRoom(t *testing.T) {
 
 func TestAProcessThatSIGIOWouldEndAwaitsItOnlyIfItsWritesNeverBlock(t *testing.T) {
 	careless := exec.Command("sleep", "1000")
+	careless.SysProcAttr = &unix.SysProcAttr{Setpgid: true}
 	must(0, careless.Start())
 	defer func() { _, _ = careless.Process.Kill(), careless.Wait() }()
+	const neverCaught = int(unix.SIGKILL)
 	for _, c := range []struct {
-		pid, flags int
-		want       bool
+		owner, signal, flags int
+		want                 bool
 	}{
-		{careless.Process.Pid, unix.O_ASYNC, false},
-		{careless.Process.Pid, unix.O_ASYNC | unix.O_NONBLOCK, true},
-		{os.Getpid(), unix.O_ASYNC, true}, // Go catches it.
-		{os.Getpid(), unix.O_NONBLOCK, false},
+		{careless.Process.Pid, 0, unix.O_ASYNC, false},
+		{-careless.Process.Pid, 0, unix.O_ASYNC, false},
+		{careless.Process.Pid, 0, unix.O_ASYNC | unix.O_NONBLOCK, true},
+		{os.Getpid(), 0, unix.O_ASYNC, true}, // Go catches it.
+		{os.Getpid(), int(unix.SIGUSR1), unix.O_ASYNC, true},
+		{os.Getpid(), neverCaught, unix.O_ASYNC, false},
+		{os.Getpid(), 0, unix.O_NONBLOCK, false},
+		{0, 0, unix.O_ASYNC, false},
 	} {
-		if got := must(MayAwaitSignal(c.pid, c.flags)); got != c.want {
+		fd := must(unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+		must(unix.FcntlInt(uintptr(fd), unix.F_SETOWN, c.owner))
+		must(unix.FcntlInt(uintptr(fd), unix.F_SETSIG, c.signal))
+		must(unix.FcntlInt(uintptr(fd), unix.F_SETFL, c.flags))
+		if got := must(MayAwaitSignal(fd)); got != c.want {
 			t.Errorf("%+v gave %v", c, got)
 		}
+		must(unix.FcntlInt(uintptr(fd), unix.F_SETFL, 0))
+		must(0, unix.Close(fd))
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/linux/sockets"
 )
 
 // A blocking transfer, such as a write to a pipe, returns only when it is whole, unless a signal's handler or an error ends it. But
@@ -209,7 +211,7 @@ func (t *transfer) blockingSocket(tid, theirs int) (r readiness, isWhole bool) {
 		r = readiness{}
 	}
 	isUnix := option(unix.SO_DOMAIN) == unix.AF_UNIX
-	if t.isOutput && isUnix && t.sendsAtOnce(tid) { // TCP's would take a reset's error, which its first call would have left.
+	if t.isOutput && isUnix && (t.sendsAtOnce(tid) || roomEndsOwner(fd)) { // TCP's would take a reset's error, which its first call would have left.
 		r = readiness{}
 	}
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, timeoutName)
@@ -243,6 +245,17 @@ func (t *transfer) sendsAtOnce(tid int) bool {
 	}
 	var ignored uint64
 	return scanProc(procPath(tid, "status"), "SigIgn", "%x", &ignored) == nil && ignored&(1<<(unix.SIGPIPE-1)) != 0
+}
+
+// roomEndsOwner reports whether a socket's signal of room would end its owner. The stop has armed that signal. A send disarms it as
+// it sleeps, but ppoll does not. See journal/bugs/aborted-move-kills-a-blocked-writer-by-sigio.md.
+func roomEndsOwner(fd int) bool {
+	flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0) // It cannot fail for an open descriptor. F_GETOWN only seems to, with -1, for a group.
+	if owner, _ := unix.FcntlInt(uintptr(fd), unix.F_GETOWN, 0); owner == 0 || flags&unix.O_ASYNC == 0 {
+		return false
+	}
+	may, err := sockets.MayAwaitSignal(fd)
+	return err == nil && !may
 }
 
 // describeFile asks no file server.

@@ -48,8 +48,7 @@ func (s *descriptors) addWrites(d descriptor, fd int) error {
 }
 
 func (s *descriptors) addWriter(d descriptor, fd int) error {
-	flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0) // It cannot fail for an open descriptor.
-	if may, err := sockets.MayAwaitSignal(d.pid, flags); !may {
+	if may, err := sockets.MayAwaitSignal(fd); !may {
 		return err
 	}
 	waits, err := s.view.of(d.pid).File(d.number).AwaitsRoom()

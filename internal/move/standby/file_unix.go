@@ -109,11 +109,16 @@ func (u *unixSocket) read(s *Source, r *fileRecord) error {
 }
 
 func (u *unixSocket) readWriter(s *Source, r *fileRecord) error {
-	may, err := sockets.MayAwaitSignal(s.pid, int(r.Flags))
-	if may {
-		u.AwaitsRoom, err = s.fileAt(r).AwaitsRoom()
+	if r.Flags&unix.O_ASYNC == 0 {
+		return nil
 	}
-	return err
+	return borrow(s.pidfd, r.fd(), func(own int) error {
+		may, err := sockets.MayAwaitSignal(own)
+		if may {
+			u.AwaitsRoom, err = s.fileAt(r).AwaitsRoom()
+		}
+		return err
+	})
 }
 
 // ask reads what takes a copy of the descriptor.

@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/runtime/transit"
 )
@@ -49,22 +51,67 @@ func (e Engine) loadProfiles(ctx context.Context, n *transit.Note, r records, li
 	return nil
 }
 
-// makePidFileDirs makes the directories of a container's --conmon-pidfile and --pidfile, which each start writes.
-func (c record) makePidFileDirs(n *transit.Note) error {
+// dirRights say who may use a directory.
+type dirRights struct {
+	Mode  uint32 `json:"mode"`
+	User  uint32 `json:"user"`
+	Group uint32 `json:"group"`
+}
+
+// pidFileDirs returns the directories above a container's --conmon-pidfile and --pidfile, each after its parent.
+func (c record) pidFileDirs(n *transit.Note) (dirs []string, _ error) {
 	var dump struct {
 		Conmon    string `json:"conmonPidFile"`
 		Container string `json:"pid_file"`
 	}
 	if err := json.Unmarshal(c.Dump, &dump); err != nil {
-		return err
+		return nil, err
 	}
 	for _, path := range []string{dump.Conmon, dump.Container} {
 		if !filepath.IsAbs(path) || isPrivate(n, path) { // Podman makes the usual place itself.
 			continue
 		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			return err
+		for dir := filepath.Dir(path); dir != "/"; dir = filepath.Dir(dir) {
+			dirs = append(dirs, dir)
 		}
 	}
-	return nil
+	slices.Sort(dirs)
+	return slices.Compact(dirs), nil
+}
+
+// notePidFileDirs passes over a directory that it cannot see, which the target then does not make.
+func (c *record) notePidFileDirs(n *transit.Note) error {
+	dirs, err := c.pidFileDirs(n)
+	c.PidFileDirs = map[string]dirRights{}
+	for _, dir := range dirs {
+		var info unix.Stat_t
+		if unix.Stat(dir, &info) == nil {
+			c.PidFileDirs[dir] = dirRights{info.Mode &^ unix.S_IFMT, info.Uid, info.Gid}
+		}
+	}
+	return err
+}
+
+// makePidFileDirs makes those that are missing, since each start writes the files. They get the source's owners and modes, because
+// the container's data may be about to arrive below them.
+func (c record) makePidFileDirs(n *transit.Note) error {
+	dirs, err := c.pidFileDirs(n)
+	for _, dir := range dirs {
+		rights, isKnown := c.PidFileDirs[dir]
+		if _, err := os.Lstat(dir); !isKnown || err == nil {
+			continue
+		}
+		if err := os.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := os.Chown(dir, int(rights.User), int(rights.Group)); err != nil {
+			return err
+		}
+		if err := unix.Chmod(dir, rights.Mode); err != nil {
+			return &fs.PathError{Op: "chmod", Path: dir, Err: err}
+		}
+	}
+	return err
 }

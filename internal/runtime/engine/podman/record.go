@@ -47,6 +47,8 @@ type record struct {
 	Config json.RawMessage `json:"config"`
 	// TimeLeft is what remains of its --timeout, in a live move. An agent of 0.7 neither sends nor reads it.
 	TimeLeft *time.Duration `json:"timeLeft,omitempty"`
+	// PidFileDirs is by path. Such an agent does not know it either.
+	PidFileDirs map[string]dirRights `json:"pidFileDirs,omitempty"`
 }
 
 type image struct {
@@ -94,6 +96,9 @@ func (e Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 		}
 		one, err := e.export(ctx, c)
 		if err != nil {
+			return nil, err
+		}
+		if err := one.notePidFileDirs(n); err != nil {
 			return nil, err
 		}
 		if !n.Cold {
