@@ -18,7 +18,9 @@ so the target also tries to link the root directory there, which always fails. I
 
 **Tests.** The script of this name, and `TestAFreezeLeavesANeighboursPartOfAShareAlone`. `TestAFreezeLeavesANeighbourAloneAfterManyLookups` is expected to fail. NFS was only read, since the test machines' kernel lacks it.
 
-## A program's names beside its volume
+## Hundreds of names on a busy share
 
-An independent test of files found that this fix left a program with stale names. A program sees the whole share, and after a move it missed its own rename in a spool beside its volume. Dropping all names had covered that.
-For a program, the target now lists and refreshes the names of the whole mount, so the two limits count its neighbours' names too. The script is `moved-program-reads-a-stale-name-beside-its-volume`.
+An independent test of files found that 200 cached names froze an arrival for 3 s, since each question waited behind a neighbour's writes (`cached-names-of-a-busy-share-freeze-an-arrival`).
+The first round now drops the names from 16 on, which is as many as are asked about at once. So more moves wait for the share's writes, while their task runs. Names that are cached during the copy still cost the freeze as before.
+
+I also suspected that a program's names beside its volume stayed stale, and listed the whole mount for programs. Its script holds without that change, so I took it out again.

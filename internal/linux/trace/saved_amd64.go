@@ -232,7 +232,7 @@ func RestoreThreads(all []Context) (diverted []int, err error) {
 		all = all[1:]
 		if d.isDiverted(c) {
 			diverted = append(diverted, c.Thread)
-		} else if !cutShort(d.regs, c.Regs) {
+		} else if !cutShort(d.regs, c.Regs) && !isRewound(d.regs, c.Regs) {
 			return nil
 		}
 		_, err := t.vectors(unix.PTRACE_SETREGSET, append(slices.Clip(c.Vectors), make([]byte, c.VectorsSize-len(c.Vectors))...))
@@ -274,6 +274,15 @@ func cutShort(now, before unix.PtraceRegs) bool {
 	failed := -now.Rax == uint64(unix.EINTR) && -before.Rax == restartBlock
 	now.Rax, now.Orig_rax, now.Eflags = before.Rax, before.Orig_rax, before.Eflags
 	return failed && now == before
+}
+
+// isRewound reports whether CRIU has only turned a blocked call into a plain repeat, which no waiting signal's handler would end.
+func isRewound(now, before unix.PtraceRegs) bool {
+	const restartIfHandlerAllows = 512 // ERESTARTSYS
+	wasBlocked := int64(before.Orig_rax) >= 0 && (-before.Rax == restartIfHandlerAllows || -before.Rax == restartUnlessHandled)
+	before.Rip, before.Rax = before.Rip-CallSize, before.Orig_rax
+	now.Orig_rax, now.Eflags = before.Orig_rax, before.Eflags
+	return wasBlocked && now == before
 }
 
 const criusCode = "/memfd:CRIUMFD"

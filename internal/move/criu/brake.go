@@ -404,6 +404,20 @@ func (b *brake) noteSockets(tree Tree) error {
 	return nil
 }
 
+// restorePeekOffset is for a socket that has been dumped, since CRIU's own peek at a TCP queue advances that. fd is a copy of d.
+func (b *brake) restorePeekOffset(d descriptor, fd int) error {
+	offset, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF) // which most kinds lack
+	if offset <= 0 || b == nil || b.noted(d.pid) == nil {
+		return nil
+	}
+	for _, s := range b.noted(d.pid).Sockets {
+		if s.FD == d.number && s.Name == d.name && s.PeekOffset != offset {
+			return os.NewSyscallError("setsockopt", unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, s.PeekOffset))
+		}
+	}
+	return nil
+}
+
 // seized is for when CRIU holds every thread. It fails if any may have run since apply. It returns the function that would
 // carry on each one's wait, which a dump makes the kernel forget.
 func (b *brake) seized(tree Tree) (map[int]string, error) {

@@ -248,6 +248,9 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 				if err := checkSendsNoUrgent(found.view, d, fd); err != nil {
 					return err
 				}
+				if err := tree.brake.restorePeekOffset(d, fd); err != nil {
+					return err
+				}
 				if err := found.addSegmentSize(found.view, d, fd); err != nil {
 					return err
 				}

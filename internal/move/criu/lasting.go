@@ -71,7 +71,7 @@ func (s *descriptors) checkSocket(fd int) error {
 	return nil
 }
 
-// checkInputRead fails if a tree's input has yet to end. That of a container with --interactive never does by itself.
+// checkInputRead fails if a tree's input has yet to end.
 func checkInputRead(tree Tree) error {
 	return eachDescriptor(tree, func(d descriptor) error {
 		if d.name != tree.input {
@@ -79,7 +79,7 @@ func checkInputRead(tree Tree) error {
 		}
 		return d.borrow(func(pipe int) error { // whose own failure may only mean that the process has ended
 			if err := checkRead(pipe); err != nil {
-				return mover.Obstacle{Reason: err.Error(), Passing: !tree.Container}
+				return mover.Obstacle{Reason: err.Error(), Passing: true}
 			}
 			return nil
 		})

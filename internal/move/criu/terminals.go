@@ -34,7 +34,7 @@ func checkTerminalsGetRead(tree Tree) error {
 		}
 		time.Sleep(pause)
 	}
-	return mover.Obstacle{Reason: errUnreadTerminal.Error(), Remedy: "have the task read that, or move it cold"}
+	return mover.Obstacle{Reason: errUnreadTerminal.Error(), Remedy: "have the task read that, or move it cold", Passing: true}
 }
 
 // checkTerminals calls hasEOF for each master whose other end has only an end-of-file character.

@@ -46,19 +46,18 @@ func syncSystemOf(path string) error {
 // The freeze asks the server about each name that the target has cached below a share. To drop them all is quicker if there are
 // many, but waits until all that any program has written to that share is on its server. So the first round drops them unless
 // they are few, and the freeze only if very many have come since.
-const fewNames, mostNames = 256, 4096
+const fewNames, mostNames = 16, 4096
 
 // forgetCached makes the target's view of each share as new as the source's, once that has written back for the last time. A task
 // has always seen its own writes, but this machine may remember a name or a size from before them.
 func (r *Receiver) forgetCached() error {
 	var stale []cachedName
-	listed := map[string]bool{}
 	for _, p := range r.places {
 		if !p.shared || !p.proof.Writable || p.flags.has(flagReadOnly) || p.isThinned && !r.final {
 			continue
 		}
 		p.isThinned = true
-		names, err := r.thinCache(p, listed)
+		names, err := r.thinCache(p)
 		if err != nil {
 			return fmt.Errorf("forget what is cached of %s: %w", p.given, err)
 		}
@@ -77,9 +76,8 @@ func (r *Receiver) forgetCached() error {
 	return nil
 }
 
-// thinCache drops the names that are cached for a shared place if they are too many, and returns those that stay. It passes
-// over the directories that are listed already.
-func (r *Receiver) thinCache(p *place, listed map[string]bool) (all []cachedName, _ error) {
+// thinCache drops the names that are cached for a shared place if they are too many, and returns those that stay.
+func (r *Receiver) thinCache(p *place) (all []cachedName, _ error) {
 	mounts, err := r.mounts()
 	if err != nil {
 		return nil, err
@@ -92,27 +90,19 @@ func (r *Receiver) thinCache(p *place, listed map[string]bool) (all []cachedName
 	if !cachesByTime(mount.FSType) {
 		return nil, nil
 	}
-	dir := p.path
-	if r.task.Recorder != nil { // A program sees the whole share, and nothing records which part it uses.
-		dir = mount.Mountpoint
-	}
-	if listed[dir] {
-		return nil, nil
-	}
-	listed[dir] = true
 	limit := fewNames
 	if r.final {
 		limit = mostNames
 	}
-	names, err := inodes.CachedNames(dir, limit)
+	names, err := inodes.CachedNames(p.path, limit)
 	if err != nil || len(names) >= limit {
 		if err := dropNames(mount.Mountpoint); err != nil {
 			return nil, err
 		}
-		names, _ = inodes.CachedNames(dir, math.MaxInt) // These are in use. If they cannot be listed, they stay until their timeout.
+		names, _ = inodes.CachedNames(p.path, math.MaxInt) // These are in use. If they cannot be listed, they stay until their timeout.
 	}
 	for _, name := range append(names, ".") {
-		all = append(all, cachedName{filepath.Join(dir, name), top, strings.HasPrefix(mount.FSType, "fuse")})
+		all = append(all, cachedName{filepath.Join(p.path, name), top, strings.HasPrefix(mount.FSType, "fuse")})
 	}
 	return all, nil
 }
