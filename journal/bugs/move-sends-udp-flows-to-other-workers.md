@@ -40,3 +40,5 @@ CRIU bound them first too (`move-sends-udp-flows-beside-a-connected-socket-to-ot
 
 **Tests.** `TestTheProgramFollowsItsGroup`, `TestAGroupInAnotherNamespaceRepeatsTheChoices`, `TestEachDescriptorIsCarriedOrRefused/shared-udp-ports`, `TestWhatAMoveHasReplacedMovesAgain/shared_udp_ports`, `holds-datagram-sockets-through-criu`, and the three scripts above.
 `move-sends-udp-flows-of-two-containers-to-other-workers` is expected to fail.
+
+So is `move-sends-udp-flows-past-an-older-connected-socket`, from an independent test of these fixes. It binds a connected socket before the workers, so the kernel keeps that in the group, and 20 of 30 clients reached another worker. `Tally.Completes` steers no such group.

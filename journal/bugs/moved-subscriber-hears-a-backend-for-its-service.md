@@ -11,3 +11,13 @@
 **Cost.** One more entry for each backend of a UDP port. A node of 0.7 does not know these marks, so a socket that comes there from 0.8 sees its backend's address until it sends again. A socket that comes from 0.7 is still guessed at until then.
 
 **Tests.** That script, and `TestAUDPSocketTakesOnlyItsOwnBackendForTheService`.
+
+## What remains
+
+An independent test of this fix showed that cost. In a Kubernetes that rolls from 0.7, a pod was evicted from an upgraded node to one of 0.7, and all 12 of its subscribers then heard their backend's address. Before the fix they did not.
+`subscriber-hears-a-backend-on-a-node-of-the-last-release` is expected to fail.
+
+A socket has one mark, and 0.7 translates only that of a frontend. So no mark can both name a backend and suit such a node, and the new one must wait until none is left.
+`perch-services` cannot tell that: it watches only its own node and that node's pods, and never learns the cluster's version. Left to try: give it that version, and have `put` use the frontend's mark before 0.8.
+
+The fix stays. Without it a moved subscriber would go wrong in every cluster of 0.8, whenever its Service changed. With it, that takes a move to a node that has yet to be upgraded, or a rollback.
