@@ -19,3 +19,4 @@ After the container's end, Podman writes straight to the mount's source. The fil
 A mount cannot tell Podman's write from another program's, since both use the same path in the same mount namespace. A writable hole for Podman's locks would spare Podman, but not a program that calls `shm_open`.
 For a container that has ended, Podman opens no file on which a lease could be held. A refusal of these mounts would pin containers that 0.7 moves.
 `TestACopyIntoAMachinesDirectoryFailsOrIsKept` is expected to fail.
+It skips if its hold outlasts the source's patience. An independent review saw that CI would count that as a failure, so `.ci/may-skip` lists it.
