@@ -152,6 +152,7 @@ mention were all models.
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
 | [admitted-bugs](admitted-bugs.md) | What became of each bug that only the journal or the manual admitted |
 | [weakened-checks](weakened-checks.md) | A verdict on each check that had come to ask less |
+| [all-scripts-at-0-8](all-scripts-at-0-8.md) | Each failure in a run of all the scripts outside CI, and the census |
 | [manual-disagreements](manual-disagreements.md) | Where two pages differed about the store, and which was right |
 | [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |
 | [judging-a-run](judging-a-run.md) | How a run is judged |
