@@ -114,9 +114,29 @@ func (l *leader) answerAfterRead(now time.Time, q question) {
 
 func (l *leader) answerQuestions(now time.Time) {
 	for _, q := range l.questions {
-		l.answerHello(now, q.from, &q.hello, q.hello.Nonce)
+		if h := l.m.HostAt(q.from); h == nil || !l.mayHaveGivenUpCopy(h) { // or the host asks again
+			l.answerHello(now, q.from, &q.hello, q.hello.Nonce)
+		}
 	}
 	l.questions = nil
+}
+
+// mayHaveGivenUpCopy reports whether a host that is listed may still hold a copy which lost history has replaced.
+// Only the hosts' accounts show that, and the host learns it from an order.
+func (l *leader) mayHaveGivenUpCopy(h *state.Host) bool {
+	if len(l.m.Uncounted()) > 0 {
+		return true
+	}
+	obeyed := h.Acked
+	if k := l.links.of(h.ID); k != nil && k.current() {
+		obeyed = max(obeyed, k.acked)
+	}
+	for o := range h.OrdersAfter(obeyed) {
+		if o.Op == wire.OpDrop {
+			return true
+		}
+	}
+	return false
 }
 
 // answerHello says what this replica's state has of the caller. The nonce is zero if that state may be stale.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
@@ -255,6 +256,65 @@ func TestOnlyALeaderWithAMajorityVouchesForAVerdict(t *testing.T) {
 		r.run(time.Second)
 		if vouched != c.vouches {
 			t.Errorf("%s: vouched is %v", name, vouched)
+		}
+	}
+}
+
+// The backup has the task on its first host. In the lost history that host may have been given up, and the task restarted.
+func TestARestoredStoreVouchesForNoHostThatMayHaveAGivenUpCopy(t *testing.T) {
+	for _, c := range []struct{ sourceFirst, restarted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		r := newCensusRig(t, 2)
+		source, other := r.hosts[0], r.hosts[1]
+		old := census.Copy{ID: r.create(1, source.name), Epoch: 1, Kind: kind, Stage: census.Running}
+		accounts := map[*fakeHost][]byte{source: accountOf(source, old), other: accountOf(other)}
+		if later := old; c.restarted {
+			later.Epoch++
+			accounts[other] = accountOf(other, later)
+		}
+		expect := func(when string, want bool) {
+			t.Helper()
+			vouched := false
+			r.greeted = func(m wire.Hello) { vouched = vouched || m.Verdict != wire.NoVerdict && m.Nonce == 7 }
+			r.Receive(r.now, source.locator, &wire.Hello{Incarnation: source.incarnation, Nonce: 7})
+			if r.run(time.Second); vouched != want {
+				t.Errorf("%+v, %s: vouched is %v", c, when, vouched)
+			}
+		}
+		first, second := other, source
+		if c.sourceFirst {
+			first, second = source, other
+		}
+		r.accounts = map[addr.Locator][]byte{someRouter: r.accounts[someRouter], first.locator: accounts[first]}
+		r.m.Rewind()
+		r.untilCounted(first)
+		expect("while a host has yet to rejoin", false)
+		r.accounts[second.locator], source.down = accounts[second], true // it gives its account, but gets no orders
+		r.until(time.Minute, func() bool { return len(r.m.Uncounted()) == 0 })
+		expect("before the source has its orders", !c.restarted)
+		source.down = false
+		r.untilCounted(source)
+		expect("once it has obeyed them", true)
+		r.elect()
+		expect("under another leader", true)
+	}
+}
+
+func TestAReopenedStoreVouchesOnceItsSilentHostIsOff(t *testing.T) {
+	r := newCensusRig(t, 2)
+	late, other := r.hosts[0], r.hosts[1]
+	r.accounts[late.locator], late.down = nil, true
+	r.m.Rewind()
+	r.untilCounted(other)
+	r.do(&state.Reopen{LeaveSilent: true})
+	for _, isOff := range []bool{false, true} {
+		if isOff {
+			r.do(&state.SwitchOff{Host: late.name})
+		}
+		vouched := false
+		r.greeted = func(m wire.Hello) { vouched = vouched || m.Verdict != wire.NoVerdict && m.Nonce == 7 }
+		r.Receive(r.now, other.locator, &wire.Hello{Incarnation: other.incarnation, Nonce: 7})
+		if r.run(time.Second); vouched != isOff {
+			t.Errorf("vouched is %v, and off is %v", vouched, isOff)
 		}
 	}
 }
