@@ -63,8 +63,7 @@ None of these was run, unless it says so.
 
 ## From the test of random commands
 
-- Once a cold move's outcome is known, and until the source has removed its copy, `ctr task delete` there exits 0 while the container runs on the target. Seen once, at the step `mover: tidy`, which the test now leaves out with the two others that follow the outcome.
-- A mover stayed for over three minutes with no task, after its start was held while its move was cancelled and its container deleted. Seen once. The test now passes over it.
+- A hold goes by the beginning of a step's name. So the rounds for `mover: checkpoint` and `mover: restore` stop at the `prepared` steps before them, and those two get no command.
 - A mover that takes long to start fails its check with "the mover does not answer", and a pod's move then fails with no second try. Seen once, on very crowded cores.
 
 ## From those who mended the regressions

@@ -247,6 +247,10 @@ func (s *server) answer(ctx context.Context, conn *net.UnixConn) {
 		err = errors.New("the mover has run out of descriptors")
 	} else if err = checkCaller(conn); err == nil {
 		err = r.run(ctx, s.mover, state)
+	} else if errors.Is(err, context.Canceled) && r.Step == check {
+		// A check changes nothing, and no step need follow it. A mover that was started for it would otherwise wait for ever.
+		cancel()
+		_, _ = Check(ctx, s.mover, r.Task) // Nobody wants the answer.
 	}
 	end()
 	files.Close()

@@ -123,6 +123,9 @@ func (s *steps) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 			defer s.leave()
 			s.life.begin()
 		}
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		stamp.At("mover: check")
 		report, err = s.pipeline.Check(ctx, t)
 		return err

@@ -2,6 +2,7 @@ package containers
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -18,6 +19,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/runtime/transit"
+	"perch.example/perch/tests/known"
 )
 
 // These tests hold a move at each step before its outcome, and give the runtime a random command there. A command may fail. If it
@@ -116,6 +118,37 @@ func TestContainerdAnswersRightlyAtEveryStepOfAColdMove(t *testing.T) {
 	playVerbs(t, containerdCommands, cold)
 }
 
+func TestAMoverEndsIfItsCheckIsCancelledWhileItStarts(t *testing.T) {
+	s := newContainerdSite(t, withKillableMovers)
+	id := containerdCommands.start(s.a)
+	s.dial(id, 7)
+	started, release := s.a.holdAt("mover: started")
+	moved := s.beginMove(id, s.b)
+	started()
+	s.cancelMove(id)
+	s.aborted(moved())
+	_, _ = s.a.try("sh", "-c", containerdCommands.remove, s.a.plugin()) // awaitEmpty reports what that leaves.
+	release()
+	s.a.awaitEmpty()
+}
+
+func TestATaskDeleteFailsOnceItsContainerHasMoved(t *testing.T) {
+	s, id := runtimes["containerd"](t, withKillableMovers)
+	s.dial(id, 7)
+	s.cold = true
+	discarding, _ := s.a.holdAt("mover: discard")
+	moved := s.beginMove(id, s.b)
+	discarding()
+	s.a.kill(agentWords) // It would remove the old copy in the end, however long its mover is held.
+	s.check(moved())
+	var symptom error
+	if _, err := s.a.try("ctr", "task", "delete", "--force", "web"); err == nil {
+		symptom = errors.New("the delete has succeeded, and the container runs on the target")
+	}
+	s.b.prints("RUNNING", "ctr", "task", "list")
+	known.Fails(t, "task-delete-succeeds-just-after-a-move", symptom)
+}
+
 // A player moves one container to and fro, and replaces it whenever a command may have ended it.
 type player struct {
 	*site
@@ -137,30 +170,40 @@ type round struct {
 	cancel       bool // The move is cancelled while the command waits.
 }
 
+// playVerbs gives each machine's steps a site of their own. One after the other, they take ten minutes on crowded cores.
 func playVerbs(t *testing.T, commands commandLine, cold bool) {
+	need(t)
+	t.Parallel()
+	t.Run("source", func(t *testing.T) { playSteps(t, commands, cold, false) })
+	t.Run("target", func(t *testing.T) { playSteps(t, commands, cold, true) })
+}
+
+func playSteps(t *testing.T, commands commandLine, cold, ofTarget bool) {
 	p := &player{site: commands.newSite(t, withKillableMovers), commandLine: commands, round: 100}
 	p.cold = cold
 	p.replace()
 	p.move(p.id, p.b)
 	p.awaitOutcome()
+	// TestATaskDeleteFailsOnceItsContainerHasMoved has the reason to leave these out.
 	followsOutcome := func(step string) bool {
 		return slices.Contains([]string{"mover: discard", "mover: left", "mover: tidy"}, step)
 	}
-	leaving, arriving := slices.DeleteFunc(p.a.takeSteps(), followsOutcome), slices.DeleteFunc(p.b.takeSteps(), followsOutcome)
-	for _, step := range leaving {
-		p.play(p.draw(step, false))
+	holder := p.a
+	if ofTarget {
+		holder = p.b
 	}
-	for _, step := range arriving {
-		p.play(p.draw(step, true))
+	steps := slices.DeleteFunc(holder.takeSteps(), followsOutcome)
+	for _, step := range steps {
+		p.play(p.draw(step, ofTarget))
 	}
-	if steps := len(leaving) + len(arriving); p.commandsGiven <= steps/2 {
-		p.Errorf("the moves have reached only %d of %d steps", p.commandsGiven, steps)
+	if p.commandsGiven <= len(steps)/2 {
+		p.Errorf("the moves have reached only %d of %d steps", p.commandsGiven, len(steps))
 	}
 }
 
 // draw goes by a step's name, since one run may meet a step that another does not.
 func (p *player) draw(step string, isTargetStep bool) round {
-	random := rand.New(rand.NewPCG(*verbSeed, uint64(crc32.ChecksumIEEE(fmt.Append(nil, p.Name(), step, isTargetStep)))))
+	random := rand.New(rand.NewPCG(*verbSeed, uint64(crc32.ChecksumIEEE(fmt.Append(nil, filepath.Dir(p.Name()), step, isTargetStep)))))
 	r := round{step: step, isTargetStep: isTargetStep, verb: p.verbs[random.IntN(len(p.verbs))], cancel: random.IntN(3) == 0}
 	// To end the container that is arriving only aborts its move. TestACopyOnTheTargetFailsOrIsKept has the other exception.
 	r.onTarget = random.IntN(4) == 0 && r.verb.effect != ends && !strings.HasPrefix(r.verb.command, "podman cp")
@@ -170,10 +213,7 @@ func (p *player) draw(step string, isTargetStep bool) round {
 func (p *player) replace() {
 	for _, m := range []*machine{p.a, p.b} {
 		_, _ = m.try("sh", "-c", p.remove, m.plugin()) // Each part fails if there is nothing to remove.
-		// A mover whose start was held past its move's end may stay, with no task.
-		p.eventually(m.name+" has no container", func() bool {
-			return !slices.ContainsFunc(m.leftovers(), func(left string) bool { return left != "perch supervise" })
-		})
+		m.awaitEmpty()
 	}
 	p.id, p.at, p.files = p.start(p.a), p.a, nil
 	p.visit(":", "")
