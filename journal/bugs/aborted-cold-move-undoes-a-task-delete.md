@@ -18,3 +18,13 @@
 A client that repeats a failed delete with a kill, more than 5 s later, ends the restarted container, as [any slow client](client-deletes-a-container-in-a-cold-move.md) does.
 
 **Test.** `TestATaskDeleteFailsIfAnAbortedColdMoveStartsTheContainerAgain`.
+
+## What remains
+
+An independent test of the fix repeated `ctr task delete` until it succeeded. One repeat exited 0, and the task ran again. One delete holds, and so do several at once.
+By reading, `BeginRestart` opens the delete to every client, and the owner's can come just before the agent's.
+
+**A failed attempt.** The agent left the container stopped if its own delete then found no task. The script still failed in 2 of 2 runs, so that answer does not show who deleted it. Perhaps containerd lets both deletes succeed; that was not traced.
+Left to try: have the wrapper let only the agent's delete pass.
+
+`aborted-cold-move-undoes-a-repeated-task-delete` is expected to fail.
