@@ -373,3 +373,14 @@ The request was its connection's first segment. It was sent 0.4 s before one of 
 
 We first blamed a gateway that had given up a first segment. A capture showed [the cause](bugs/gateways-death-after-a-slow-handshake.md): the outsider had measured a slow handshake, and the dying gateway's device lost its only copy.
 Release 0.7 waits as long, and no cure was found. The audit is unchanged, **so CI can fail again in this way** on a machine that is nearly starved.
+
+## A run of CI at 221ea44c
+
+| Test | Cause |
+|---|---|
+| A test of Podman's movers, whose first replica could not bind | [Local clusters did not keep their addresses.](bugs/local-clusters-draw-one-subnet.md) |
+| `podman-pod-is-left-behind`, after its verdict | [A zombie](bugs/standby-loses-an-ignored-zombie.md) made its drain late, and its clean-up then [deadlocked with the arrival](bugs/podman-rm-deadlocks-with-an-arriving-pod.md). |
+| `TestTheIndexOfBugsByCauseIsCurrent` | No chance: an entry's title had changed between the index and the commit. |
+
+Outside CI, `TestRedisBenchmarkThrough100Moves` gave its 300,000 requests up after a minute, with 300 runnable threads on 20 cores. It had used twice its usual CPU time, so it was probably still at work. That was not proved.
+`holds-earlier-releases-data-opens-whole` failed because its client ended before the last comparison, which is the cause that was only suspected above. That client's task now stays.

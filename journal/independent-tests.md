@@ -428,3 +428,29 @@ The last two tests led to three more fixes being undone: [timed waits](bugs/move
 Nobody else has checked those companions, nor the audit's new way of telling a program's machine.
 
 **No test has seen** the mends and undoings after 2178d4ac, the third share of a link, or the rule for a listed host's clone. None ran the bypass's authentication, the pin, Kubernetes' new fixes, or anything under cgroup v2.
+
+### The second pass over the open bugs
+
+All shared one machine with a run of every script, at loads of 150 to 570, so their times mean little.
+
+| Part | Commit | Found | Held |
+|---|---|---|---|
+| The core, with a record of clients' requests | 961f29c7 | 6, of which 4 lose data and 2 are regressions | 588,629 answers through 343 moves and 231 faults, under both engines, with the 2 s kept; the pin, with 3 and 5 replicas; the bypass, with corrupted frames |
+| Clients and connectors | 961f29c7 | 11, of which 1 loses data and 6 are regressions | Ten servers that the census lacks; about 180 moves among random operations; 31,000 random JSON requests |
+| The operator's tools, the roll and stock hosts | 961f29c7 | 5, of which 4 are regressions; its one loss is the same as the last row's | 120 moves between releases, and 30 procedures in mid-upgrade; six stock tests of fixes for cgroup v2, NFS and users |
+| The fixes to waits and sends | cf23f5de to 152d03b9 | 5, of which 2 are regressions | About 130 moves and aborts with 60 waiting threads; the timers of six real programs; programs of 0.7, both ways |
+| The fixes to sockets and gateways | 812f35d3 | 8, of which 5 are regressions; 2 kill a process | 346 MB of Unix streams; 10,500 outside requests through gateways' pauses |
+| The fixes to files and memory | dbd26160 | 8, of which 6 are regressions; 1 restarts a task | `tail -F`; a family of 31 through 40 tries; six cases with 0.7 |
+| The fixes to the store and deadlines | 46035d33, f58e9115 | 5, of which 4 are regressions; 2 lose data and 2 start a second copy | The replacement of keys, also in mid-upgrade; the digests of both releases |
+| The fixes to runtimes and pods | a4995f6a and later | RUNTIMES | HELD |
+
+**Once more, every group of fixes broke something.** Two cures of waits were undone, [for the pin](bugs/pin-stops-a-sound-majority.md) and [for a cold move without a leader](bugs/cold-move-without-a-majority-runs-its-task-nowhere.md). The other finds are mended or listed.
+
+**Three of five rounds of `tests/checker` failed** (seeds 70001, 70004 and 70050), at loads of 170 to 570. In one, two nodes died of a `SIGHUP` that came before their handler, which has been fixed. One is put down to starvation and to the checker's `hung`, without proof.
+In the third a dial took 2.3 s across its client's move, and its first 0.8 s are unexplained.
+
+**The stock suite did not run whole.** Its guests starved: `first-steps` and `weights-are-put-back` ran out of the CLI's patience, and nine tests were not reached.
+
+**Changed tests** were read by those testers, with those that the last section left unchecked. The checker's excuse for a forgotten naming was too wide, and now needs a recovery. One row that went with the code for 0.6, a fork in mid-move whose pages are dumped, has no exact heir.
+
+**No test has seen** the mends after 152d03b9, the limits of cgroup v2 that b925e06d carries, or the loading of AppArmor's profiles. No record of clients' requests was checked after these fixes, but for gateways.

@@ -97,3 +97,19 @@ None of these was run, unless it says so.
 - `kubectl apply --server-side` reports a conflict for a pod whose threshold was raised.
 - With three routers, one that restarts beside a rebooting replica stops the store.
 - `audit:criu`, on cores that had a load of over 100, once saw no requested move commit for 20 s. Its drain's moves took 6 to 8 s each then.
+
+## After the second pass over the open bugs
+
+- h2o and starman are frozen twice in vain at each move, and then go by CRIU: `opener.groups` differs. So is a pod that holds a file of a projected volume open through an update.
+- Under runc alone, each live move runs the `prestart`, `createRuntime` and `poststop` hooks again. A Deployment's `subPath` of a downward API file with its name changes in a move.
+- A moved program that has its copy of `/etc/hosts` open, or watches it, is frozen in vain at later moves. After an edit that shrinks the file, a reader can see the old tail for a moment.
+- The guide's upgrade never copies `namespaces.conf` again, so upgraded hosts lack its `LimitCORE`.
+- A written private mapping that is larger than its file sends a task to CRIU.
+- Under `root_squash`, a target may leave names stale below another user's private directory on NFS.
+- A mover that is killed just after it thaws a standby may leave a child's wait to end with `EINTR`.
+- `returnsWithoutR10` trusts any stub of `syscall` and `ret`, so assembly whose caller keeps r10 across it would keep a shortened timeout.
+- Beyond 1,024 held openings, a stalled gateway's bare acknowledgement passes unmarked. A client that sends first to a server with only a cookie waited 4.6 s after a pause of 7 s, where it had waited 0.5.
+- With 400 full pairs of Unix sockets, CRIU's freeze rose from 0.4 s to 1.4 to 2.4 s, on crowded cores.
+- `outage` takes the largest `Leaderless`, so one router that has long been cut off lets a new leader believe a clock that is ahead.
+- `leaveHungTargets` takes back another's live move without asking whether the drain's own limit on stalls allows one.
+- A paused source's mover was once reported as `target_slow`.
