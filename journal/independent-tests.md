@@ -442,7 +442,7 @@ All shared one machine with a run of every script, at loads of 150 to 570, so th
 | The fixes to sockets and gateways | 812f35d3 | 8, of which 5 are regressions; 2 kill a process | 346 MB of Unix streams; 10,500 outside requests through gateways' pauses |
 | The fixes to files and memory | dbd26160 | 8, of which 6 are regressions; 1 restarts a task | `tail -F`; a family of 31 through 40 tries; six cases with 0.7 |
 | The fixes to the store and deadlines | 46035d33, f58e9115 | 5, of which 4 are regressions; 2 lose data and 2 start a second copy | The replacement of keys, also in mid-upgrade; the digests of both releases |
-| The fixes to runtimes and pods | a4995f6a and later | RUNTIMES | HELD |
+| The fixes to runtimes and pods | a4995f6a and later | 4, of which 2 are regressions | About 35 moves beside `podman cp` through its service; health checks in cold moves; going back to 0.7 with covers in place |
 
 **Once more, every group of fixes broke something.** Two cures of waits were undone, [for the pin](bugs/pin-stops-a-sound-majority.md) and [for a cold move without a leader](bugs/cold-move-without-a-majority-runs-its-task-nowhere.md). The other finds are mended or listed.
 
