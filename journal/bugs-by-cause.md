@@ -71,6 +71,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [Writes through a mapping were lost when /proc did not show the mapping rightly](bugs/mapped-writes-escaped-the-list-of-holds.md)
 - [Moves lost synced writes that went through a mapping](bugs/mapped-writes-were-passed-over.md)
 - [A move committed a volume that the target had changed](bugs/move-commits-a-volume-that-the-target-changed.md)
+- [A move killed a worker whose parent caught `SIGIO`](bugs/move-kills-a-worker-whose-parent-catches-sigio.md)
 - [A move left the files of an overlay mount behind](bugs/move-leaves-an-overlay-mounts-files-behind.md)
 - [A move lost a daemon whose first thread had ended](bugs/move-loses-a-headless-daemon.md)
 - [A move stopped a timerfd that was just due](bugs/move-stops-a-timerfd-that-is-due.md)
@@ -91,6 +92,7 @@ A sign was taken for what it usually means, or a failure to look was taken for a
 - [Perl's last `stat` stopped a move](bugs/perls-last-stat-stops-a-move.md)
 - [A pod's move passed over mounts that it did not know](bugs/pod-move-passes-over-mounts.md)
 - [An inspection through Podman's service kept a container from moving](bugs/podman-api-inspect-keeps-a-container-from-moving.md)
+- [A `podman cp` through the service keeps a container from moving back](bugs/podman-cp-through-the-service-keeps-a-container-from-moving-back.md)
 - [A pull waited for every file system, and ignored a failure](bugs/pull-syncs-every-file-system.md)
 - [`host off --if-silent` lost the tasks of a host that a few other hosts reached](bugs/reachable-host-is-called-unreachable.md)
 - [The recovery after a power cut deleted files that were not the arrival's](bugs/recovery-deletes-anothers-files.md)
@@ -140,6 +142,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [`O_ASYNC` on a child's Unix socket froze its container for 31 s](bugs/async-unix-socket-freezes-a-container-for-30-s.md)
 - [A container with the least weight never stopped on a busy host](bugs/best-effort-container-on-a-busy-host-never-stops.md)
 - [The busiest task left a starved source last](bugs/busiest-task-leaves-last.md)
+- [A cancelled check left its mover running](bugs/cancelled-check-leaves-a-mover.md)
 - [A cancelled drain gave tasks to a host that was switched off](bugs/cancelled-drain-gives-tasks-to-a-dead-host.md)
 - [A cancelled restore kept its copy](bugs/cancelled-restore-keeps-its-copy.md)
 - [A change made under a pod's name between hops was accepted, and then undone](bugs/changes-by-name-between-hops-are-undone.md)
@@ -193,6 +196,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A label given between hops was dropped](bugs/label-given-between-hops-is-dropped.md)
 - [A cordon kept a listener from its own address](bugs/listen-again-fails-under-a-cordon.md)
 - [A server on `Listen` could not have its address back](bugs/listener-loses-its-address.md)
+- [A move lost the signal that a Unix socket's writer had chosen](bugs/move-loses-a-unix-writers-chosen-signal.md)
 - [A move changed what a mapping of an overwritten file shows](bugs/move-swaps-overwritten-data-under-a-mapping.md)
 - [A move undid a rename, or a change of labels](bugs/move-undoes-a-podman-rename.md)
 - [A moved pod with a dot in its name could not look itself up](bugs/moved-pod-with-a-dot-cannot-resolve-its-host-name.md)
@@ -217,6 +221,7 @@ The rule was right, but one caller, one kind of task or one order of events did 
 - [A move swapped the files of a read-only subPath](bugs/pod-move-swaps-a-read-only-subpath.md)
 - [A Podman container with the machine's `/dev/shm` never moved](bugs/podman-container-with-the-hosts-ipc-never-moves.md)
 - [A log that conmon replaced aborted the move](bugs/podman-log-rotation-aborts-a-move.md)
+- [A pod with a UDP socket connected to a Service got no standby](bugs/pods-connected-udp-socket-gets-no-standby.md)
 - [Pods reached other tenants' pods through `eth1`](bugs/pods-cross-tenants-on-eth1.md)
 - [Two processes with one address space were frozen for nothing, or worse](bugs/processes-with-one-address-space.md)
 - [A queued drain was judged by other rules than a new one](bugs/queued-drain-had-other-rules.md)
@@ -376,6 +381,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A look at a task could harm it, though its move then aborted](bugs/a-look-harms-the-task.md)
 - [An aborted move copied huge pages that workers shared](bugs/abort-copies-shared-huge-pages.md)
 - [An aborted cold move left failed health checks that ended the container](bugs/aborted-cold-move-leaves-failed-health-checks.md)
+- [An aborted move killed a blocked writer by `SIGIO`](bugs/aborted-move-kills-a-blocked-writer-by-sigio.md)
 - [One thread's fsync froze its whole task for seconds](bugs/background-fsync-freezes-a-container-for-seconds.md)
 - [A handler over the vDSO moved with half a reading](bugs/clock-read-under-a-handler.md)
 - [A cold move's stop failed a health check, which ended the container](bugs/cold-moves-stop-fails-a-health-check.md)
@@ -386,6 +392,7 @@ The move's own work, such as a stop, a probe or a second copy, was noticed by th
 - [A move kept a container charged for memory that was not its own](bugs/copy-keeps-what-a-task-has-freed.md)
 - [A moved program's copy of `/etc/hosts` misled it](bugs/copy-of-hosts-misleads-a-moved-program.md)
 - [A cover over `/dev/shm` locked Podman out](bugs/cover-over-dev-shm-locks-podman-out.md)
+- [CRIU advanced a TCP socket's offset for peeks](bugs/criu-advances-a-tcp-peek-offset.md)
 - [A CRIU move cuts a sleep short](bugs/criu-cuts-a-sleep-short.md)
 - [A program with a busy loopback connection could not be moved by CRIU](bugs/criu-reset-loopback-connections.md)
 - [A CRIU move killed a program that watches its parent](bugs/criu-sent-a-death-signal.md)
@@ -511,6 +518,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [A rotation replaced a linked key with a plain file](bugs/rotation-replaces-a-linked-key.md)
 - [`perch run` cut off the tail of a Multipath TCP connection](bugs/run-cuts-a-multipath-connections-tail.md)
 - [A rewritten file lost its owner and mode](bugs/save-under-umask.md)
+- [Under CRIU, a signal in the freeze ended no blocked call](bugs/signal-in-a-freeze-ends-no-call.md)
 - [Nodes got small socket buffers in silence](bugs/small-socket-buffers.md)
 - [No lookup found a socket with `SO_BINDTODEVICE`](bugs/socket-on-a-device.md)
 - [A socket option that a restore could not set aborted every move](bugs/socket-option-aborts-every-move.md)
@@ -519,6 +527,7 @@ Linux, CRIU, a runtime, Kubernetes or a library does something that the code did
 - [What a tmpfs gained in mid-move escaped its container's limit](bugs/tmpfs-filled-in-mid-move-escapes-the-limit.md)
 - [systemd did not restart a node that had panicked](bugs/units-do-not-restart-a-crash.md)
 - [A mount that fanotify cannot watch stopped every program's move](bugs/unwatchable-mount-stops-every-program.md)
+- [A waiting Unix writer lost its standby](bugs/waiting-unix-writer-loses-its-standby.md)
 
 ## Two things happened at once
 
@@ -554,6 +563,7 @@ A decision rested on something that changed before the decision was acted on.
 - [`podman cp` wrote to a container that had already been copied](bugs/move-loses-a-file-of-podman-cp.md)
 - [A move by CRIU lost a timer that came due in the dump](bugs/move-loses-a-timer-that-is-due.md)
 - [A move missed a process that opened a task's file just before the freeze](bugs/move-misses-a-late-writer.md)
+- [A repeated epoll_wait takes the next set's events](bugs/moved-epoll-wait-takes-the-next-sets-events.md)
 - [A name that went during the search for it aborted a move](bugs/name-that-goes-in-the-search-aborts-a-move.md)
 - [One process's end, exec or slowness upset a whole tree's rounds](bugs/one-process-upsets-the-rounds.md)
 - [Others could change a task's files while they arrived](bugs/others-changed-arriving-files.md)
@@ -573,6 +583,7 @@ A decision rested on something that changed before the decision was acted on.
 - [A host that stopped cleanly was still given tasks](bugs/stopped-host-tells-nobody.md)
 - [A stopping agent took new moves, and then ended the tasks](bugs/stopping-agent-takes-moves.md)
 - [A source that stopped cleanly took its release with it](bugs/stopping-source-drops-a-release.md)
+- [A `ctr task delete` succeeds just after its container has moved](bugs/task-delete-succeeds-just-after-a-move.md)
 - [A twin missed what happened to its pod after it was made](bugs/twin-misses-later-changes.md)
 
 ## A process ended halfway
@@ -688,6 +699,7 @@ After a restore, a vouch or the return of an old disk, the store's record and th
 - [A restore gave a listed host up for its clone](bugs/restore-that-lists-a-host-gives-it-up-for-its-clone.md)
 - [A backup from before an upgrade undid it](bugs/restore-undid-an-upgrade.md)
 - [A restored store could let two tenants reach each other](bugs/restored-store-joined-tenants.md)
+- [A restored store's word started a copy that had been given up](bugs/restored-store-starts-a-given-up-copy.md)
 - [A restore or a vouch ended live tasks](bugs/restores-ended-live-tasks.md)
 - [Restoring twice revived an ended peering](bugs/restoring-twice-revives-an-ended-peering.md)
 - [A router kept the table of an earlier store](bugs/router-keeps-another-stores-table.md)
@@ -994,6 +1006,7 @@ The entry collects unrelated bugs, or its cause was never traced.
 - [A slow clock kept the store down, and three smaller lockouts](bugs/slow-clock-and-small-lockouts.md)
 - [The care for SQLite stopped harmless moves](bugs/sqlite-stops-harmless-moves.md)
 - [An agent that is told to end cuts off a container that is stopping](bugs/stopped-agent-cuts-off-a-stopping-container.md)
+- [TCP can resume late when its tasks move during an outage](bugs/tcp-is-late-after-moves-in-an-outage.md)
 - [An independent test of copying ahead](bugs/testing-precopy.md)
 - [Testing revocation, tenants and loss repair](bugs/testing-tenants.md)
 

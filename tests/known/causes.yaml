@@ -5,6 +5,7 @@ a-timeout-of-resume-ends-a-sound-task: timer
 abort-copies-shared-huge-pages: side-effect
 aborted-cold-move-leaves-failed-health-checks: side-effect
 aborted-cold-move-undoes-a-task-delete: missed-case
+aborted-move-kills-a-blocked-writer-by-sigio: side-effect
 aborted-moves-json-lacks-its-freeze: interface
 aborted-restore-discards-the-next-trys-container: guess
 add-during-a-drain: race
@@ -42,6 +43,7 @@ burst-after-quiet-is-dropped: limit
 busiest-task-leaves-last: missed-case
 cached-writes-miss-a-shared-server: not-carried
 call-fails-after-idle-minutes: platform
+cancelled-check-leaves-a-mover: missed-case
 cancelled-drain-gives-tasks-to-a-dead-host: missed-case
 cancelled-drain-hides-its-losses: interface
 cancelled-move-crashes-its-target: race
@@ -123,6 +125,7 @@ crash-leaves-half-a-volume-that-another-names: half-done
 crashed-dialer-leaves-a-lost-task: missed-case
 crashed-target-leaves-a-ghost: half-done
 criu-aborts-at-a-partly-acknowledged-segment: platform
+criu-advances-a-tcp-peek-offset: side-effect
 criu-binds-the-ports-of-a-few-connections: platform
 criu-cannot-tell-a-chmod-from-a-copy: guess
 criu-could-not-move-a-container-with-a-sysctl: platform
@@ -442,6 +445,7 @@ move-hides-a-failed-write-from-fsync: not-carried
 move-hides-the-freezes-file-events: not-carried
 move-in-mid-upgrade-loses-a-file-of-podman-cp: releases
 move-keeps-a-divided-area-apart: not-carried
+move-kills-a-worker-whose-parent-catches-sigio: guess
 move-kills-a-worker-with-a-spurious-sigio: side-effect
 move-leaves-a-route-watcher-unmovable: side-effect
 move-leaves-an-overlay-mounts-files-behind: guess
@@ -449,6 +453,7 @@ move-loses-a-file-of-podman-cp: race
 move-loses-a-headless-daemon: guess
 move-loses-a-task-with-one-host: partial-view
 move-loses-a-timer-that-is-due: race
+move-loses-a-unix-writers-chosen-signal: missed-case
 move-loses-a-unix-writers-sigio: not-carried
 move-loses-the-sigio-that-a-writer-waits-for: not-carried
 move-makes-a-read-only-bind-writable: not-carried
@@ -482,6 +487,7 @@ move-undoes-a-podman-rename: missed-case
 move-unshares-the-loaders-pages: side-effect
 move-uses-up-a-proxys-outgoing-ports: not-carried
 moved-container-with-a-shared-volume-never-restarts: platform
+moved-epoll-wait-takes-the-next-sets-events: race
 moved-jvm-cannot-kill-its-child: not-carried
 moved-pod-keeps-its-old-memory-limit: platform
 moved-pod-loses-what-it-makes: not-carried
@@ -594,6 +600,7 @@ pod-with-a-slow-exec-probe-is-evicted: timer
 podman-api-inspect-keeps-a-container-from-moving: guess
 podman-container-cannot-move-to-a-host-that-has-just-booted: platform
 podman-container-with-the-hosts-ipc-never-moves: missed-case
+podman-cp-through-the-service-keeps-a-container-from-moving-back: guess
 podman-late-dependant-keeps-the-sources-copy: platform
 podman-log-rotation-aborts-a-move: missed-case
 podman-move-leaves-a-log-and-a-pods-id: not-carried
@@ -602,6 +609,7 @@ podman-pid-file-aborts-a-move: platform
 podman-rm-deadlocks-with-an-arriving-pod: platform
 podman-volume-with-a-subpath-never-moves: platform
 podmans-own-containers-get-in-the-way: several
+pods-connected-udp-socket-gets-no-standby: missed-case
 pods-could-not-move-after-a-restore: lost-history
 pods-cross-tenants-on-eth1: missed-case
 pods-that-move-together-lose-their-owner: race
@@ -700,6 +708,7 @@ restored-program-stopped-its-agent: platform
 restored-programs-inherit-the-agents-priority: platform
 restored-socket-measures-the-freeze: timer
 restored-store-joined-tenants: lost-history
+restored-store-starts-a-given-up-copy: lost-history
 restores-ended-live-tasks: lost-history
 restoring-twice-revives-an-ended-peering: lost-history
 retire-too-early-locks-out: missed-case
@@ -771,6 +780,7 @@ shared-udp-port-goes-to-the-wrong-family: guess
 short-pause-repeats-datagrams: timer
 short-stalls-restart-a-copy-for-ever: timer
 sigcont-and-a-killed-dump: half-done
+signal-in-a-freeze-ends-no-call: platform
 silent-host-gets-a-dead-hosts-name: lost-history
 silent-hosts-slow-moves: limit
 silent-move-stops-a-restored-store: lost-history
@@ -835,9 +845,11 @@ suspended-client-blocks-a-restart: guess
 syncs-that-nothing-checked: half-done
 tainted-nodes-never-get-a-controller: missed-case
 targets-take-uneven-shares: timer
+task-delete-succeeds-just-after-a-move: race
 task-outlives-its-first-containerd-container: guess
 task-stays-cold-after-its-deadline-is-put-off: guess
 tcp-beyond-a-gateway-sleeps: timer
+tcp-is-late-after-moves-in-an-outage: several
 tcp-leaves-from-another-address: missed-case
 tcp-sleeps-after-a-long-freeze: timer
 tcp-sleeps-after-a-pause-and-a-restart: timer
@@ -891,6 +903,7 @@ vouch-is-forgotten: half-done
 vouched-tail-overrules-the-fleet: lost-history
 waiting-container-outlives-its-task: partial-view
 waiting-drain-ignores-its-max-stall: missed-case
+waiting-unix-writer-loses-its-standby: platform
 waking-tasks-hold-without-limit: limit
 watch-misses-host-changes: missed-case
 watcher-of-0-5-no-longer-moves-cold: releases

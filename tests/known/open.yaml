@@ -49,8 +49,8 @@ bugs:
   - name: files-get-new-inode-numbers
     kind: lost data
     text: >-
-      A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files and an interpreter's objects. Such a program can take its own file for another, so a log shipper can send its log again, and one that keys its locks by those numbers can lose data. Move such tasks cold.
-    scripts: [move-misleads-an-interpreter-about-its-log]
+      A moved file has new device and inode numbers. A task that is seen to keep an open file's numbers is refused a live move, but the search misses closed files and an interpreter's objects. Such a program can take its own file for another, so a log shipper can send its log again, `find -L -xdev` can skip directories, and a program that keys its locks by those numbers can lose data. Move such tasks cold.
+    scripts: [move-misleads-an-interpreter-about-its-log, walk-that-follows-links-skips-directories]
   - name: late-writer-is-still-missed
     kind: lost data
     text: >-
@@ -104,7 +104,8 @@ bugs:
   - name: move-ends-a-timed-wait
     kind: wrong answer
     text: >-
-      A live move ends `sigtimedwait`, `epoll_pwait2`, `semtimedop`, `io_getevents` and a socket's calls with `EINTR` if they have a timeout, as any stop does. It does so to `epoll_wait` only if that is inlined, has yet to sleep, or is woken beside a first thread that waits for a disk. Repeat the call. A wait that goes on can end 50 ms late, or more on a crowded host.
+      A live move ends `sigtimedwait`, `epoll_pwait2`, `semtimedop`, `io_getevents` and a socket's calls with `EINTR` if they have a timeout, as any stop does. It does so to `epoll_wait` if that is inlined or called through musl's `syscall`, has yet to sleep, is woken beside a first thread that waits for a disk, or if the mover is killed as it stops the task. Repeat the call. A wait that goes on can end 50 ms late, or more on a crowded host.
+    scripts: [holds-runtimes-timers-through-moves]
     tests:
       - {package: internal/linux/trace, name: TestAStopEndsNoOtherTimedWait}
   - name: move-hides-the-freezes-file-events
@@ -192,8 +193,8 @@ bugs:
   - name: move-sends-udp-flows-to-other-workers
     kind: wrong answer
     text: >-
-      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if its sockets are in several containers, or if the source's kernel chooses among them unlike Linux 7.3.
-    scripts: [move-sends-udp-flows-of-two-containers-to-other-workers]
+      After a live move, the clients of a UDP port with `SO_REUSEPORT` reach other workers if its sockets are in several containers, if a connected socket was bound before them, or if the source's kernel chooses among them unlike Linux 7.3.
+    scripts: [move-sends-udp-flows-of-two-containers-to-other-workers, move-sends-udp-flows-past-an-older-connected-socket]
   - name: move-to-a-larger-host-overruns-a-table-of-processors
     kind: wrong answer
     text: >-
@@ -284,7 +285,8 @@ bugs:
   - name: finisher-changes-a-call
     kind: wrong answer
     text: >-
-      A transfer that a live move met partly done can go on with the next file that gets its descriptor's number, if another thread closes that meanwhile. That holds for `recv` with `MSG_WAITALL`, a write to a pipe, the later buffers of a vector, and a send that could raise `SIGPIPE`, which also misses a Unix reader's `shutdown`. Any other send of a process with threads is not ended by a handler with `SA_RESTART`, nor by the `pthread_cancel` of musl or glibc 2.41. Shut a socket down, and wait for its thread before you close it.
+      A transfer that a live move met partly done can go on with the next file that gets its descriptor's number, if another thread closes that while it waits. A send to a Unix socket is safe from a close after the move, unless it could raise `SIGPIPE` or has further buffers. Such a safe send is not ended by a handler with `SA_RESTART`, nor by the `pthread_cancel` of musl or glibc 2.41, and the others miss a reader's `shutdown`. Shut a socket down, and wait for its thread before you close it.
+    scripts: [finisher-sends-to-a-connection-that-took-the-number-earlier]
     tests:
       - {package: internal/linux/trace, name: TestAFinishedTransferEndsAsItsCallWould}
   - name: moved-program-misses-its-name-as-hosts-is-replaced
@@ -297,6 +299,32 @@ bugs:
     text: >-
       While the cluster version is 0.7, a move can fill an emptied Podman volume that has a device from the container's image again. Keep a file in that volume until the upgrade has ended.
     scripts: [move-in-mid-upgrade-refills-an-emptied-volume]
+  - name: moved-epoll-wait-takes-the-next-sets-events
+    kind: wrong answer
+    text: >-
+      After a live move, an `epoll_wait` whose descriptor another thread had closed goes on with the next set that has that number, and takes its events. Wake such a thread before you close its set.
+    scripts: [moved-epoll-wait-takes-the-next-sets-events]
+  - name: signal-in-a-freeze-ends-no-call
+    kind: wrong answer
+    text: >-
+      After a move by CRIU, a signal that came in the freeze, such as an alarm, runs its handler but does not end a blocked `read`, `accept`, `select`, `ppoll`, `pause` or `sigsuspend`. Use a timeout or a repeating timer, not a single alarm.
+    scripts: [alarm-in-a-freeze-ends-no-call]
+  - name: subscriber-hears-a-backend-on-a-node-of-the-last-release
+    kind: wrong answer
+    text: >-
+      While Kubernetes rolls between 0.7 and 0.8, an unconnected UDP socket that comes to a node of 0.7 sees its backend's address for its Service's, until it sends again. Upgrade `perch-services` on every node before you move pods.
+    scripts: [subscriber-hears-a-backend-on-a-node-of-the-last-release]
+  - name: task-delete-succeeds-just-after-a-move
+    kind: wrong answer
+    text: >-
+      Just after a container of containerd's has moved, and until the source has removed its old copy, `ctr task delete` there succeeds though the container runs on the target. Use `perch task delete`.
+    tests:
+      - {package: tests/containers, name: TestATaskDeleteFailsOnceItsContainerHasMoved}
+  - name: aborted-cold-move-undoes-a-task-delete
+    kind: wrong answer
+    text: >-
+      A `ctr task delete` that is repeated as an aborted cold move restarts the container can succeed, and the task then runs again. Delete it once more.
+    scripts: [aborted-cold-move-undoes-a-repeated-task-delete]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -608,8 +636,8 @@ bugs:
   - name: dry-run-misses-what-only-the-freeze-checks
     kind: other promise
     text: >-
-      A dry run passes a JVM whose child is under 5 s old. If that child lasts, the live move aborts in the freeze. Move it cold.
-    scripts: [dry-run-passes-a-jvms-young-child]
+      A dry run passes a JVM whose child is under 5 s old, a container whose input has not ended, and a task with unread data in a pseudo-terminal. If that lasts, the live move aborts. Move it cold.
+    scripts: [dry-run-passes-a-jvms-young-child, dry-run-passes-an-interactive-container, dry-run-passes-unread-terminal-data]
   - name: descriptors-in-flight-abort-a-move
     kind: other promise
     text: >-
@@ -677,3 +705,18 @@ bugs:
     text: >-
       After a loss of packets, a move by CRIU can abort in its freeze, unharmed, if a connection is half closed or two processes share it. Repeat it.
     scripts: [criu-aborts-at-a-shared-partly-acknowledged-segment]
+  - name: pid-file-in-a-mount-aborts-a-move
+    kind: other promise
+    text: >-
+      A Podman container does not move if its `--conmon-pidfile` lies in a directory that it mounts. Keep that file elsewhere.
+    scripts: [pid-file-in-a-mount-aborts-a-move]
+  - name: podman-cp-through-the-service-keeps-a-container-from-moving-back
+    kind: other promise
+    text: >-
+      After a `podman cp` through Podman's service, a move can leave the container's volume on the source, and the container cannot move back. Remove that volume.
+    scripts: [podman-cp-through-the-service-keeps-a-container-from-moving-back]
+  - name: tcp-is-late-after-moves-in-an-outage
+    kind: other promise
+    text: >-
+      If TCP tasks move between the agents of a busy machine while a peer's agent is down, a connection can wait 2 to 5 s after that agent's return. No byte is lost. Leave hosts spare CPU.
+    scripts: [holds-packets-under-faults]
