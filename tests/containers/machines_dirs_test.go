@@ -55,7 +55,7 @@ func TestACopyIntoAMachinesDirectoryFailsOrIsKept(t *testing.T) {
 	_, refusal := s.a.try("podman", "cp", "/etc/containers/policy.json", "web:/mounted/late")
 	release()
 	if err := moved(); err != nil {
-		t.Skip("the hold has outlasted the source's patience:", err)
+		t.Fatal(err)
 	}
 	var lost error
 	if refusal == nil && s.dial(id, 7).ask("$(ls /mounted/late 2>/dev/null)") == "" {

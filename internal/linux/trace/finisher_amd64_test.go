@@ -111,7 +111,7 @@ func TestTheRestOfASendGoesToItsOwnConnection(t *testing.T) {
 
 func TestAFinishedTransferEndsAsItsCallWould(t *testing.T) {
 	program := compileTransfers(t)
-	for _, name := range []string{"replaced_recv", "half_shut", "handled_send"} {
+	for _, name := range []string{"replaced_recv", "replaced_tcp_send", "half_shut", "handled_send"} {
 		t.Run(name, func(t *testing.T) {
 			known.Fails(t, "finisher-changes-a-call", playStops(t, program, name, 1, stops["freeze"]))
 		})

@@ -244,6 +244,7 @@ static const char *replace_connection(struct transfer *t) {
 }
 
 static const char *replaced_send(void) { return replace_connection(&(struct transfer){"", unix_pair, by_send}); }
+static const char *replaced_tcp_send(void) { return replace_connection(&(struct transfer){"", tcp_pair, by_send}); }
 static const char *replaced_write(void) { return signal(SIGPIPE, SIG_IGN), replace_connection(&(struct transfer){"", unix_pair, by_write}); }
 static const char *replaced_recv(void) { return replace_connection(&(struct transfer){"", unix_pair, by_recv, 1}); }
 
@@ -277,6 +278,7 @@ int main(int argc, char **argv) {
 	CASE(cancelled);
 	CASE(reset);
 	CASE(replaced_send);
+	CASE(replaced_tcp_send);
 	CASE(replaced_write);
 	CASE(replaced_recv);
 	CASE(half_shut);
