@@ -453,4 +453,6 @@ In the third a dial took 2.3 s across its client's move, and its first 0.8 s are
 
 **Changed tests** were read by those testers, with those that the last section left unchecked. The checker's excuse for a forgotten naming was too wide, and now needs a recovery. One row that went with the code for 0.6, a fork in mid-move whose pages are dumped, has no exact heir.
 
-**No test has seen** the mends after 152d03b9, the limits of cgroup v2 that b925e06d carries, or the loading of AppArmor's profiles. No record of clients' requests was checked after these fixes, but for gateways.
+**A ninth test took the last mends,** at d4b0c291, and found 4 bugs in them. One ended a server after an aborted move. Three are mended and one is listed, as is an older one that showed in 2 of 5 runs (`killed-mover-tells-parents-of-its-stops`), whose cause is only guessed. It called three changed tests weaker, which have been restored.
+
+**No test has seen** those last three mends, the limits of cgroup v2 that b925e06d carries, or the loading of AppArmor's profiles. No record of clients' requests was checked after these fixes, but for gateways.

@@ -124,3 +124,17 @@ It was stopped after more than five minutes in the step "stop the nodes, and rea
 The worst p99 of five groups was 115, 25 and 42 ms. The line of the sixth group, `outbound`, was not kept, nor were the seeds.
 
 The time goes to the kernel. After their `SIGKILL`, the 400 processes of hosts had freed their memory and were still runnable, with all cores in system time, for one to over three minutes. Which lock they spin on is not known. Reading the journals and removing the files took seconds.
+
+## `full-host` after the second pass over the open bugs
+
+d4b0c291 ran in turn with 961f29c7, with seed 71001, on an idle machine with 32 EPYC cores. All 50 moves committed by a standby in each run, and every promise held.
+
+| | 961f29c7 | d4b0c291 |
+|---|---|---|
+| Worst group's p99 stall, ms | 36, 46, 40 | 38, 35, 41 |
+| Median freeze, ms | 18.0, 17.5, 18.3 | 18.4, 18.5, 19.3 |
+| Drain, s | 8.0, 7.8, 7.8 | 8.0, 8.1, 8.2 |
+| CPU-seconds a move, at the source | 0.71, 0.67, 0.69 | 0.72, 0.72, 0.72 |
+| Extra memory at the source, MiB | 204, 239, 241 | 181, 317, 289 |
+
+So the fixes cost a freeze under a millisecond, and a drain about 3%.

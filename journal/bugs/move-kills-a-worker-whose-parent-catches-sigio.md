@@ -11,3 +11,5 @@
 **Cost.** For a blocking socket that a group owns, the freeze includes a listing of `/proc`.
 
 **Tests.** The script of this name, and `TestAProcessThatSIGIOWouldEndAwaitsItOnlyIfItsWritesNeverBlock`.
+
+That mend withheld the signal from a group in which one member ignores it, as the next independent test found (`move-loses-a-sigio-that-goes-to-a-group`). Such a member cannot be ended by it, and now counts as expecting it.

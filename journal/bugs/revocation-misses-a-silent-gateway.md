@@ -22,3 +22,5 @@ The refusal beside a stopped agent once looked the host up only by its own name,
 
 **That fix could stop a sound machine,** as an independent test found. A gateway without root has no identity to compare. If it was off, and a spare had once had its address, the spare's revocation took it along, and with it the running agent that shared its certificate.
 A certificate is now spared if any host that has it runs, was last elsewhere, or is known to be on another machine (`revoking-a-spare-stops-the-machine-that-has-its-address-back`, `revocation-shuts-out-a-sound-machine-by-its-gateway`).
+
+The next test found that this spared too much: a host that is off counts as elsewhere only if it registered after the dormant one (`revocation-misses-a-gateway-that-once-had-another-address`).

@@ -14,3 +14,5 @@ The reason was not traced. Probably the restored thread takes the signal on its 
 **Left to try.** Have the images show the call as ended with `EINTR` if a handler without `SA_RESTART` is due, or block the signal until the call has been put back.
 
 **Tests.** The script of this name, and `alarm-in-a-freeze-ends-no-call`, which is expected to fail.
+
+**The mend for aborts ended a Perl server that nobody had signalled,** as an independent test found (`aborted-move-ends-a-perl-server`, `aborted-move-fails-a-call-by-its-own-sigcont`). Perch continues a task by `SIGCONT`, whose handler then ended the call. A process that catches that signal keeps its rewound calls, and so keeps this bug after an abort too.

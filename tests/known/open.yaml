@@ -307,7 +307,7 @@ bugs:
   - name: signal-in-a-freeze-ends-no-call
     kind: wrong answer
     text: >-
-      After a move by CRIU, a signal that came in the freeze, such as an alarm, runs its handler but does not end a blocked `read`, `accept`, `select`, `ppoll`, `pause` or `sigsuspend`. Use a timeout or a repeating timer, not a single alarm.
+      After a move by CRIU, a signal that came in the freeze, such as an alarm, runs its handler but does not end a blocked `read`, `accept`, `select`, `ppoll`, `pause` or `sigsuspend`. After an aborted move that takes a program that handles `SIGCONT`. Use a timeout or a repeating timer, not a single alarm.
     scripts: [alarm-in-a-freeze-ends-no-call]
   - name: subscriber-hears-a-backend-on-a-node-of-the-last-release
     kind: wrong answer
@@ -325,6 +325,11 @@ bugs:
     text: >-
       A `ctr task delete` that is repeated as an aborted cold move restarts the container can succeed, and the task then runs again. Delete it once more.
     scripts: [aborted-cold-move-undoes-a-repeated-task-delete]
+  - name: killed-mover-tells-parents-of-its-stops
+    kind: wrong answer
+    text: >-
+      If a mover is killed in a freeze by CRIU, a process with children and a handler for `SIGCHLD` can have a blocked call ended, or a write cut short. Repeat the call.
+    scripts: [killed-mover-tells-parents-of-its-stops]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -720,3 +725,8 @@ bugs:
     text: >-
       If TCP tasks move between the agents of a busy machine while a peer's agent is down, a connection can wait 2 to 5 s after that agent's return. No byte is lost. Leave hosts spare CPU.
     scripts: [holds-packets-under-faults]
+  - name: container-whose-pid-files-directory-has-gone-never-moves
+    kind: other promise
+    text: >-
+      A Podman container does not move once the directory of its pid file has been removed. Make it again.
+    scripts: [container-whose-pid-files-directory-has-gone-never-moves]

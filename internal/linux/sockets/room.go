@@ -61,7 +61,7 @@ func signalOwners(fd int) (pids []int, _ error) {
 	return pids, err
 }
 
-// expects reports whether a process blocks or catches a signal.
+// expects reports whether a process blocks, ignores or catches a signal, so that it cannot be ended by it.
 func expects(pid int, signal unix.Signal) (bool, error) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	if err != nil {
@@ -69,7 +69,7 @@ func expects(pid int, signal unix.Signal) (bool, error) {
 	}
 	for line := range strings.Lines(string(status)) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), ":\t")
-		if name != "SigBlk" && name != "SigCgt" {
+		if name != "SigBlk" && name != "SigIgn" && name != "SigCgt" {
 			continue
 		}
 		mask, err := strconv.ParseUint(text, 16, 64)

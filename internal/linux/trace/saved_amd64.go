@@ -3,10 +3,12 @@ package trace
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -227,18 +229,29 @@ func RestoreThreads(all []Context) (diverted []int, err error) {
 	for _, c := range all {
 		tids = append(tids, c.Thread)
 	}
+	// A rewound call that gets its result back is ended by any handler, also that of the SIGCONT with which the process is continued.
+	staysRewound := sync.OnceValue(func() bool { return mayCatch(tids[0], unix.SIGCONT) })
 	err = eachStopped(tids, func(d *detour) error {
 		c, t := all[0], d.thread
 		all = all[1:]
 		if d.isDiverted(c) {
 			diverted = append(diverted, c.Thread)
-		} else if !cutShort(d.regs, c.Regs) && !isRewound(d.regs, c.Regs) {
+		} else if !cutShort(d.regs, c.Regs) && (!isRewound(d.regs, c.Regs) || staysRewound()) {
 			return nil
 		}
 		_, err := t.vectors(unix.PTRACE_SETREGSET, append(slices.Clip(c.Vectors), make([]byte, c.VectorsSize-len(c.Vectors))...))
 		return errors.Join(err, t.registers(unix.PTRACE_SETREGS, &c.Regs), ptraceWith(t, unix.PTRACE_SETSIGMASK, &c.Mask))
 	})
 	return diverted, err
+}
+
+// mayCatch reports false only if a thread's process is known to have no handler for a signal.
+func mayCatch(tid int, signal unix.Signal) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", tid)) // The scan then fails.
+	_, rest, _ := strings.Cut(string(status), "\nSigCgt:")
+	var caught uint64
+	_, err := fmt.Sscanf(rest, "%x", &caught)
+	return err != nil || caught&(1<<(signal-1)) != 0
 }
 
 // RescueThreads is RestoreThreads for a process that has run since. Only a thread that is still in CRIU's code has not.

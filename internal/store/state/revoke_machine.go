@@ -107,7 +107,8 @@ func (m *Machine) mayHaveCertificateBeside(h, named *Host, revoked []*Host) bool
 		differs := func(own *Host) bool {
 			return ipOf(own.Locator) == ipOf(h.Locator) && comparableMachines(own.machine, fellow.machine) && own.machine != fellow.machine
 		}
-		return !fellow.Off && !fellow.Unreachable || ipOf(fellow.Locator) != ipOf(h.Locator) || slices.ContainsFunc(revoked, differs)
+		hasLeft := ipOf(fellow.Locator) != ipOf(h.Locator) && (!fellow.Off || fellow.Incarnation > h.Incarnation)
+		return !fellow.Off && !fellow.Unreachable || hasLeft || slices.ContainsFunc(revoked, differs)
 	})
 }
 
