@@ -138,3 +138,18 @@ d4b0c291 ran in turn with 961f29c7, with seed 71001, on an idle machine with 32 
 | Extra memory at the source, MiB | 204, 239, 241 | 181, 317, 289 |
 
 So the fixes cost a freeze under a millisecond, and a drain about 3%.
+
+## `container-rack` after that pass
+
+The same two builds ran in turn, with seed 71002. The hypervisor held the cores back in all runs but one, so their speeds cannot be compared. **Four runs broke the promise of 2 s,** all for `redis-busy`. Every move committed by a standby, and no other promise broke.
+
+| | 961f29c7 | d4b0c291 |
+|---|---|---|
+| Core-seconds lost to the hypervisor | 293, 277, 8 | 354, 114, 56 |
+| Writes that waited over 2 s | 2,415; 14,993; 0 | 78; 0; 991 |
+| Worst group's p99 stall, ms | 2,596; 2,384; 619 | 2,118; 1,129; 2,105 |
+| Drain, s | 85, 82, 57 | 90, 69, 68 |
+| Longest freeze, ms | 275, 356, 315 | 1,390; 488; 464 |
+| Lowest rate of writes during a copy, % | 81, 93, 95 | 29, 31, 0 |
+
+The last two rows are worse in every run of the later build, even where it lost less time. **That may be a regression, and its cause was not looked for.** The changes to stops and freezes were ea4e84e8, b424f51e, 138f2198, 91ec19ce and 1047cc51.
