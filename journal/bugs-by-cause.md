@@ -606,6 +606,7 @@ Work was left unfinished, or a fact was kept only in the memory of a process tha
 - [A killed ADD kept its container from ever being discarded](bugs/killed-add-cancels-a-later-discard.md)
 - [A killed checkpoint took the last copy of its files along](bugs/killed-checkpoint-takes-the-last-files.md)
 - [A killed dump killed the task, and a frozen container's memory could still change](bugs/killed-dump-kills-the-task.md)
+- [A killed mover tells parents of its stops (open)](bugs/killed-mover-tells-parents-of-its-stops.md)
 - [A task's own files were foreign after a supervisor was killed](bugs/killed-source-forgets-its-move.md)
 - [A container stayed paused if its supervisor died during a dump](bugs/killed-supervisor-leaves-a-container-paused.md)
 - [A killed supervisor left its program's children running](bugs/killed-supervisor-left-children.md)

@@ -348,6 +348,7 @@ killed-add-cancels-a-later-discard: half-done
 killed-checkpoint-takes-the-last-files: half-done
 killed-dump-kills-the-task: half-done
 killed-mover-gives-no-reason: interface
+killed-mover-tells-parents-of-its-stops: half-done
 killed-shim-loses-a-task-whose-cold-move-aborts: platform
 killed-source-forgets-its-move: half-done
 killed-standby-abandons-a-mutex: missed-case
